@@ -1,0 +1,15 @@
+package com.dinvale.modelpool.api;
+
+/**
+ * A terminal reply other than a result.
+ *
+ * @param message starts with the reason, and names the model and the limit
+ * @param fallback the model's fallback; empty if it names none or the outcome is invalid
+ * @param retryAfterMillis the pushback of an overload, jitter included; otherwise 0
+ */
+public record Failure(Reason reason, String message, String fallback, int retryAfterMillis) {
+    /** Creates the reply to a request that is itself wrong. */
+    public static Failure createInvalid(Reason reason, String detail) {
+        return new Failure(reason, reason + ": " + detail, "", 0);
+    }
+}

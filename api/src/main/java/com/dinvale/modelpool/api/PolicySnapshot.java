@@ -1,0 +1,84 @@
+package com.dinvale.modelpool.api;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable {@link Policy}, indexed by model name. */
+public final class PolicySnapshot {
+    /** The state of a node that has not received a policy. */
+    public static final PolicySnapshot NONE = new PolicySnapshot(Policy.getDefaultInstance());
+
+    private final Policy policy;
+    private final Map<String, ModelPolicy> modelsByName = new LinkedHashMap<>();
+
+    public PolicySnapshot(Policy policy) {
+        this.policy = policy;
+        policy.getModelsList().forEach(model -> modelsByName.put(model.getName(), model));
+    }
+
+    public Policy getPolicy() {
+        return policy;
+    }
+
+    public long getRevision() {
+        return policy.getRevision();
+    }
+
+    public @Nullable ModelPolicy findModel(String name) {
+        return modelsByName.get(name);
+    }
+
+    /** Returns the approval of {@code digest} for the model, or null if it is not approved. */
+    public @Nullable ApprovedArtifact findApproval(String modelName, String digest) {
+        ModelPolicy model = modelsByName.get(modelName);
+        for (int index = 0; model != null && index < model.getApprovedCount(); index++) {
+            if (model.getApproved(index).getDigest().equals(digest)) {
+                return model.getApproved(index);
+            }
+        }
+        return null;
+    }
+
+    /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
+    public PolicyUpdate createUpdate(PolicySnapshot base) {
+        Policy.Builder changed = policy.toBuilder().clearModels();
+        policy.getModelsList().stream()
+                .filter(model -> !model.equals(base.findModel(model.getName())))
+                .forEach(changed::addModels);
+        return PolicyUpdate.newBuilder()
+                .setBaseRevision(base.getRevision())
+                .setPolicy(changed)
+                .addAllRemovedModels(base.modelsByName.keySet().stream()
+                        .filter(name -> !modelsByName.containsKey(name))
+                        .toList())
+                .build();
+    }
+
+    /**
+     * Returns the snapshot after {@code update}. Returns this snapshot if the update is not newer, belongs to another
+     * cluster, or is a difference from another revision; its sender then sees the unchanged revision.
+     */
+    public PolicySnapshot applyUpdate(PolicyUpdate update) {
+        Policy next = update.getPolicy();
+        if (next.getRevision() <= getRevision()
+                || (getRevision() != 0 && !next.getClusterId().equals(policy.getClusterId()))) {
+            return this;
+        }
+        if (update.getBaseRevision() == 0) {
+            return new PolicySnapshot(next);
+        }
+        if (update.getBaseRevision() != getRevision()) {
+            return this;
+        }
+        Map<String, ModelPolicy> models = new LinkedHashMap<>(modelsByName);
+        update.getRemovedModelsList().forEach(models::remove);
+        next.getModelsList().forEach(model -> models.put(model.getName(), model));
+        return new PolicySnapshot(
+                next.toBuilder().clearModels().addAllModels(models.values()).build());
+    }
+}

@@ -1,0 +1,93 @@
+package com.dinvale.modelpool.api.tensor;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A tensor whose raw, little-endian, row-major contents match its shape. It does not copy them. */
+public final class Tensor {
+    public static final int MAX_RANK = 32;
+    public static final int MAX_NAME_LENGTH = 1024;
+
+    private final String name;
+    private final DataType dataType;
+    private final long[] shape;
+    private final ByteBuffer data;
+
+    /** Wraps the remaining bytes of {@code data}; throws {@link InvalidInputException} if they do not match. */
+    public Tensor(String name, DataType dataType, long[] shape, ByteBuffer data) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw new InvalidInputException(
+                    "a tensor name has " + name.length() + " characters; the limit is " + MAX_NAME_LENGTH);
+        }
+        this.name = name;
+        this.dataType = dataType;
+        this.shape = shape;
+        this.data = data.slice().order(ByteOrder.LITTLE_ENDIAN);
+        checkContents(countElements(name, shape));
+    }
+
+    /** Creates a {@code BYTES} tensor of shape [1]. */
+    public static Tensor createBytes(String name, byte[] element) {
+        ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + element.length).order(ByteOrder.LITTLE_ENDIAN);
+        return new Tensor(
+                name,
+                DataType.BYTES,
+                new long[] {1},
+                data.putInt(element.length).put(element).flip());
+    }
+
+    /** Returns the product of {@code shape}, after checking its rank, signs and magnitude. */
+    public static int countElements(String name, long[] shape) {
+        if (shape.length > MAX_RANK) {
+            throw new InvalidInputException(
+                    "tensor '" + name + "' has " + shape.length + " dimensions; the limit is " + MAX_RANK);
+        }
+        long elementCount = 1;
+        for (long dimension : shape) {
+            if (dimension < 0 || dimension > Integer.MAX_VALUE || elementCount * dimension > Integer.MAX_VALUE) {
+                throw new InvalidInputException("tensor '" + name + "' has shape " + Arrays.toString(shape)
+                        + "; each dimension and their product must be from 0 to " + Integer.MAX_VALUE);
+            }
+            elementCount *= dimension;
+        }
+        return (int) elementCount;
+    }
+
+    private void checkContents(int elementCount) {
+        long expectedBytes = (long) elementCount * dataType.getElementBytes();
+        for (int index = 0; dataType == DataType.BYTES && index < elementCount; index++) {
+            if (expectedBytes + Integer.BYTES > data.limit()) {
+                throw new InvalidInputException("tensor '" + name + "' of shape " + Arrays.toString(shape)
+                        + " ends before BYTES element " + index);
+            }
+            expectedBytes += Integer.BYTES + Integer.toUnsignedLong(data.getInt((int) expectedBytes));
+        }
+        if (expectedBytes != data.limit()) {
+            throw new InvalidInputException("tensor '" + name + "' of datatype " + dataType + " and shape "
+                    + Arrays.toString(shape) + " needs " + expectedBytes + " bytes, but has " + data.limit());
+        }
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public DataType getDataType() {
+        return dataType;
+    }
+
+    public long[] getShape() {
+        return shape.clone();
+    }
+
+    public int getByteCount() {
+        return data.limit();
+    }
+
+    /** Returns a new little-endian view of the contents. */
+    public ByteBuffer getData() {
+        return data.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.dinvale.modelpool</groupId>
+    <artifactId>modelpool</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>modelpool-controller</artifactId>
+  <description>The controller role</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-artifact</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>3.3.0</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.dinvale.modelpool</groupId>
+    <artifactId>modelpool</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>modelpool-runtime</artifactId>
+  <description>Model processes</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

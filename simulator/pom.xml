@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.dinvale.modelpool</groupId>
+    <artifactId>modelpool</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>modelpool-simulator</artifactId>
+  <description>Deterministic simulation of the core state machines</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
