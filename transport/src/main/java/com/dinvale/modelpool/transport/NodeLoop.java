@@ -1,0 +1,77 @@
+package com.dinvale.modelpool.transport;
+
+import com.dinvale.modelpool.api.Scheduler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One epoll thread with its timers. State that is confined to it needs no locks. */
+public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
+
+    private final EventLoopGroup group;
+    private final EventLoop eventLoop;
+
+    public NodeLoop(String threadName) {
+        group = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
+        eventLoop = group.next();
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        Future<?> future = eventLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("timer task failed", e);
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        eventLoop.execute(task);
+    }
+
+    /** Runs {@code task} on the loop and waits for it, rethrowing its exception. */
+    @SuppressWarnings("UnusedException") // The cause is the task's own exception.
+    public <T> T callAndWait(Supplier<T> task) {
+        if (eventLoop.inEventLoop()) {
+            return task.get();
+        }
+        try {
+            return CompletableFuture.supplyAsync(task, eventLoop).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Closes every channel of the loop and stops its thread. Must be called from another thread. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+}

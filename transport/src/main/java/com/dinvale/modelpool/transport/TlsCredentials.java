@@ -1,0 +1,146 @@
+package com.dinvale.modelpool.transport;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.File;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's certificate, key and trusted authorities. New connections use the files as they are now, so replacing them
+ * rotates the credentials without a restart. Thread-safe.
+ */
+public final class TlsCredentials {
+    public static final String AUTHORITY_FILE = "ca.crt";
+    public static final String CERTIFICATE_FILE = "tls.crt";
+    public static final String KEY_FILE = "tls.key";
+    private static final Logger LOG = LoggerFactory.getLogger(TlsCredentials.class);
+
+    /** The side of a connection and what it requires of the other. */
+    public enum Usage {
+        /** Dials another node. The caller checks the peer's role; its host name is not checked. */
+        NODE_CLIENT,
+        /** Requires a client certificate. */
+        NODE_SERVER,
+        /** Accepts callers with and without a certificate. */
+        HTTP_SERVER,
+        /** Negotiates HTTP/2, and asks for no client certificate. */
+        GRPC_SERVER
+    }
+
+    private final Path directory;
+    private Map<Usage, SslContext> contexts;
+    private List<Long> loadedTimestamps;
+
+    TlsCredentials(Path directory) {
+        this.directory = directory;
+        loadedTimestamps = readTimestamps();
+        contexts = loadContexts();
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public synchronized SslHandler createHandler(Usage usage, ByteBufAllocator allocator) {
+        List<Long> timestamps = readTimestamps();
+        if (!timestamps.equals(loadedTimestamps)) {
+            loadedTimestamps = timestamps;
+            try {
+                contexts = loadContexts();
+                LOG.info("reloaded TLS credentials from {}", directory);
+            } catch (InvalidInputException e) {
+                LOG.warn("keeping the previous TLS credentials: {}", e.getMessage());
+            }
+        }
+        return Objects.requireNonNull(contexts.get(usage)).newHandler(allocator);
+    }
+
+    /** Returns the role in the peer's verified certificate, or null if it presented none. */
+    public static @Nullable NodeRole findPeerRole(Channel channel) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        if (handler == null) {
+            return null;
+        }
+        try {
+            X509Certificate certificate =
+                    (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            for (Rdn name : new LdapName(certificate.getSubjectX500Principal().getName()).getRdns()) {
+                if (name.getType().equals("OU")) {
+                    return Arrays.stream(NodeRole.values())
+                            .filter(role -> role.getLabel().equals(name.getValue()))
+                            .findAny()
+                            .orElse(null);
+                }
+            }
+            return null;
+        } catch (SSLPeerUnverifiedException | InvalidNameException e) {
+            return null;
+        }
+    }
+
+    private List<Long> readTimestamps() {
+        return List.of(
+                getFile(AUTHORITY_FILE).lastModified(),
+                getFile(CERTIFICATE_FILE).lastModified(),
+                getFile(KEY_FILE).lastModified());
+    }
+
+    private File getFile(String name) {
+        return directory.resolve(name).toFile();
+    }
+
+    private Map<Usage, SslContext> loadContexts() {
+        Map<Usage, SslContext> loaded = new EnumMap<>(Usage.class);
+        try {
+            for (Usage usage : Usage.values()) {
+                loaded.put(
+                        usage,
+                        createBuilder(usage)
+                                .trustManager(getFile(AUTHORITY_FILE))
+                                .build());
+            }
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new InvalidInputException("cannot load TLS credentials from " + directory + ": " + e.getMessage(), e);
+        }
+        return loaded;
+    }
+
+    private SslContextBuilder createBuilder(Usage usage) {
+        File certificate = getFile(CERTIFICATE_FILE);
+        File key = getFile(KEY_FILE);
+        return switch (usage) {
+            case NODE_CLIENT ->
+                SslContextBuilder.forClient().keyManager(certificate, key).endpointIdentificationAlgorithm(null);
+            case NODE_SERVER -> SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE);
+            case HTTP_SERVER -> SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.OPTIONAL);
+            case GRPC_SERVER ->
+                SslContextBuilder.forServer(certificate, key)
+                        .applicationProtocolConfig(new ApplicationProtocolConfig(
+                                ApplicationProtocolConfig.Protocol.ALPN,
+                                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                                "h2"));
+        };
+    }
+}

@@ -1,0 +1,159 @@
+package com.dinvale.modelpool.transport.http;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection of the HTTP/1.1 server for health, metrics and the admin API. It handles one request at a time. */
+public final class HttpServer extends ChannelInboundHandlerAdapter {
+    private static final int MAX_CONNECTIONS = 512;
+    /** Limit for receiving a request, handling it and writing its response. */
+    private static final int REQUEST_TIMEOUT_SECONDS = 120;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
+    private final HttpHandler handler;
+    private final int maxBodyBytes;
+    private @Nullable HttpRequest head;
+    private @Nullable FullHttpResponse refusal;
+    private @Nullable Future<?> timeout;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+    private HttpServer(HttpHandler handler, int maxBodyBytes) {
+        this.handler = handler;
+        this.maxBodyBytes = maxBodyBytes;
+    }
+
+    public static Transport.Listener listen(
+            Transport transport, Address address, int maxBodyBytes, HttpHandler handler) {
+        return transport.listen(
+                address,
+                TlsCredentials.Usage.HTTP_SERVER,
+                MAX_CONNECTIONS,
+                channel -> channel.pipeline()
+                        .addLast(
+                                new HttpServerCodec(),
+                                new FlowControlHandler(),
+                                new HttpServerKeepAliveHandler(),
+                                new HttpServerExpectContinueHandler(),
+                                new HttpServer(handler, maxBodyBytes)));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        restartTimeout(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+    }
+
+    private void restartTimeout(ChannelHandlerContext context) {
+        channelInactive(context);
+        timeout = context.executor().schedule(() -> context.close(), REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
+                context.writeAndFlush(HttpReply.createError(
+                                400,
+                                "malformed HTTP request: "
+                                        + part.decoderResult().cause().getMessage()))
+                        .addListener(ChannelFutureListener.CLOSE);
+            } else if (message instanceof HttpRequest request) {
+                restartTimeout(context);
+                head = request;
+                refusal = handler.checkHead(request);
+                checkBodySize(HttpUtil.getContentLength(request, 0L));
+                writeRefusal(context);
+            } else if (message instanceof HttpContent content && head != null) {
+                readContent(context, head, content);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    private void checkBodySize(long bodyBytes) {
+        if (refusal == null && bodyBytes > maxBodyBytes) {
+            refusal = HttpReply.createError(
+                    413, "the body has at least " + bodyBytes + " bytes; the limit is " + maxBodyBytes);
+        }
+    }
+
+    /** Answers at once. The rest of the body is discarded, so that a caller that is still sending can read the answer. */
+    private void writeRefusal(ChannelHandlerContext context) {
+        if (refusal != null) {
+            head = null;
+            body = new ByteArrayOutputStream();
+            writeResponse(context, refusal);
+            refusal = null;
+        }
+    }
+
+    private void readContent(ChannelHandlerContext context, HttpRequest request, HttpContent content) {
+        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        checkBodySize(body.size());
+        if (refusal != null) {
+            writeRefusal(context);
+        } else if (content instanceof LastHttpContent) {
+            HttpCall call = new HttpCall(
+                    request.method(),
+                    new QueryStringDecoder(request.uri()),
+                    request.headers(),
+                    ByteBuffer.wrap(body.toByteArray()),
+                    TlsCredentials.findPeerRole(context.channel()));
+            body = new ByteArrayOutputStream();
+            context.channel().config().setAutoRead(false);
+            CompletableFuture.completedFuture(call)
+                    .thenCompose(handler::handleCall)
+                    .exceptionally(cause -> {
+                        LOG.error("HTTP handler failed", cause);
+                        return HttpReply.createError(500, "internal error: " + cause.getMessage());
+                    })
+                    .thenAcceptAsync(response -> writeResponse(context, response), context.executor());
+        }
+    }
+
+    private static void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+        context.channel().config().setAutoRead(false);
+        context.writeAndFlush(response)
+                .addListener(written -> context.executor()
+                        .execute(() -> context.channel().config().setAutoRead(true)));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("closing an HTTP connection", cause);
+        context.close();
+    }
+}

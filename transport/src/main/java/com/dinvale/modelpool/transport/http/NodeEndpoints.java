@@ -1,0 +1,81 @@
+package com.dinvale.modelpool.transport.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.transport.Security;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Health and {@code /metrics}, which every node serves. Any other path is answered with 404. */
+public final class NodeEndpoints implements HttpHandler {
+    private final Executor scrapeExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("metrics").daemon().factory());
+    private final Security security;
+    private final BooleanSupplier readiness;
+    private final MeterBinder meters;
+    private @Nullable PrometheusMeterRegistry registry;
+
+    /**
+     * @param readiness called on the server's event loop
+     * @param meters called before each scrape, off the event loop, so it may register meters for new models. Meters read
+     *     the node's plain counters; the request path never calls Micrometer.
+     */
+    public NodeEndpoints(Security security, BooleanSupplier readiness, MeterBinder meters) {
+        this.security = security;
+        this.readiness = readiness;
+        this.meters = meters;
+    }
+
+    @Override
+    public CompletableFuture<FullHttpResponse> handleCall(HttpCall call) {
+        String path = call.uri().rawPath();
+        if (path.equals("/metrics") && (security.getCredentials() == null || call.peerRole() != null)) {
+            return CompletableFuture.supplyAsync(this::scrapeMetrics, scrapeExecutor);
+        }
+        return CompletableFuture.completedFuture(
+                switch (path) {
+                    case "/v2/health/live" -> HttpReply.createJson(200, "{\"live\":true}");
+                    case "/v2/health/ready", "/health" -> {
+                        boolean ready = readiness.getAsBoolean();
+                        yield HttpReply.createJson(ready ? 200 : 503, "{\"live\":true,\"ready\":" + ready + "}");
+                    }
+                    case "/metrics" ->
+                        HttpReply.createError(401, "/metrics needs a client certificate from the cluster's authority");
+                    default -> HttpReply.createError(404, "no endpoint for " + call.method() + " " + path);
+                });
+    }
+
+    /** The registry is created by the first scrape, which keeps it out of a node's start-up. */
+    private synchronized FullHttpResponse scrapeMetrics() {
+        if (registry == null) {
+            registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+            new JvmMemoryMetrics().bindTo(registry);
+            new JvmThreadMetrics().bindTo(registry);
+            new FileDescriptorMetrics().bindTo(registry);
+            new ProcessorMetrics().bindTo(registry);
+        }
+        meters.bindTo(registry);
+        return HttpReply.createResponse(
+                200,
+                "text/plain; version=0.0.4; charset=utf-8",
+                registry.scrape().getBytes(UTF_8));
+    }
+}

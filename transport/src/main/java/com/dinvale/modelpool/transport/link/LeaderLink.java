@@ -1,0 +1,185 @@
+package com.dinvale.modelpool.transport.link;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Redirect;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's or gateway's link to the leading controller. It finds the leader, sends heartbeats, and looks again when the
+ * leader is silent. Timeouts count timer ticks, so a pause of this process does not run them down. Confined to the
+ * transport's event loop.
+ */
+public final class LeaderLink implements AutoCloseable {
+    public static final long HEARTBEAT_NANOS = 250_000_000;
+
+    /** The leader must send a message at least this often. */
+    public static final long LEADER_HEARTBEAT_NANOS = 500_000_000;
+
+    private static final int WELCOME_TIMEOUT_TICKS = 4;
+    private static final int SILENCE_TIMEOUT_TICKS = 7;
+    private static final long MIN_RETRY_NANOS = 20_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
+
+    /** The node's side of the link. */
+    public interface Listener {
+        NodeHello createHello();
+
+        long getPolicyRevision();
+
+        /** A session has begun. The leader knows only the hello, so the node sends its whole state. */
+        void onWelcome(Welcome welcome);
+
+        /** Receives every message with a body, other than a welcome or a redirect. */
+        void onLeaderMessage(ControllerMessage message);
+
+        default void onLeaderLost() {}
+    }
+
+    private final Transport transport;
+    private final List<Address> controllers;
+    private final Listener listener;
+    private final Scheduler.Timer ticker;
+    private @Nullable Session session;
+    private int controllerIndex;
+    private long retryNanos = MIN_RETRY_NANOS;
+    private String lastRefusal = "";
+    private boolean closed;
+
+    public LeaderLink(Transport transport, List<Address> controllers, Listener listener) {
+        this.transport = transport;
+        this.controllers = List.copyOf(controllers);
+        this.listener = listener;
+        controllerIndex = ThreadLocalRandom.current().nextInt(controllers.size());
+        ticker = transport.getLoop().scheduleRepeating(HEARTBEAT_NANOS, this::onTick);
+        dialController(null);
+    }
+
+    public boolean isConnected() {
+        return session != null && session.welcomed;
+    }
+
+    /** Adds the node's policy revision and sends {@code message}; without a leader, drops it and returns false. */
+    public boolean send(NodeMessage.Builder message) {
+        if (session == null || !session.welcomed || session.link == null) {
+            return false;
+        }
+        session.link.send(
+                message.setPolicyRevision(listener.getPolicyRevision()).build());
+        return true;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        ticker.cancel();
+        if (session != null) {
+            session.endSession(null, "this node is stopping");
+        }
+    }
+
+    private void dialController(@Nullable Address leader) {
+        if (!closed) {
+            controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
+            session = new Session();
+            LinkProtocol.createControl()
+                    .dial(transport, leader != null ? leader : controllers.get(controllerIndex), session);
+        }
+    }
+
+    private void onTick() {
+        if (session == null) {
+            return;
+        }
+        if (++session.silentTicks > (session.welcomed ? SILENCE_TIMEOUT_TICKS : WELCOME_TIMEOUT_TICKS)) {
+            session.endSession(null, "the controller is silent");
+        } else {
+            send(NodeMessage.newBuilder());
+        }
+    }
+
+    private final class Session implements LinkListener<ControllerMessage, NodeMessage> {
+        private @Nullable Link<NodeMessage> link;
+        private boolean welcomed;
+        private boolean ended;
+        private int silentTicks;
+
+        @Override
+        public void onOpened(Link<NodeMessage> opened) {
+            if (ended) {
+                opened.close();
+                return;
+            }
+            link = opened;
+            silentTicks = 0;
+            opened.send(NodeMessage.newBuilder()
+                    .setHello(listener.createHello())
+                    .setPolicyRevision(listener.getPolicyRevision())
+                    .build());
+        }
+
+        @Override
+        public void onMessage(ControllerMessage message, ByteBuf payload) {
+            silentTicks = 0;
+            switch (message.getBodyCase()) {
+                case WELCOME -> {
+                    welcomed = true;
+                    retryNanos = MIN_RETRY_NANOS;
+                    LOG.info(
+                            "connected to leader {} in term {}",
+                            message.getWelcome().getLeaderId(),
+                            message.getWelcome().getTerm());
+                    listener.onWelcome(message.getWelcome());
+                }
+                case REDIRECT -> followRedirect(message.getRedirect());
+                case BODY_NOT_SET -> {}
+                default -> listener.onLeaderMessage(message);
+            }
+        }
+
+        private void followRedirect(Redirect redirect) {
+            if (!redirect.getErrorMessage().isEmpty()
+                    && !redirect.getErrorMessage().equals(lastRefusal)) {
+                lastRefusal = redirect.getErrorMessage();
+                LOG.error("the controller refuses this node: {}", lastRefusal);
+            }
+            String leader = redirect.getLeaderAddress();
+            endSession(leader.isEmpty() ? null : Address.parseAddress(leader), "redirected");
+        }
+
+        @Override
+        public void onClosed(String cause) {
+            endSession(null, cause);
+        }
+
+        void endSession(@Nullable Address leader, String cause) {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            session = null;
+            if (link != null) {
+                link.close();
+            }
+            long delayNanos = leader != null
+                    ? MIN_RETRY_NANOS
+                    : ThreadLocalRandom.current().nextLong(retryNanos / 2, retryNanos);
+            transport.getLoop().schedule(delayNanos, () -> dialController(leader));
+            retryNanos = Math.min(2 * retryNanos, 2 * HEARTBEAT_NANOS);
+            if (welcomed) {
+                LOG.warn("lost the leader: {}", cause);
+                listener.onLeaderLost();
+            }
+        }
+    }
+}
