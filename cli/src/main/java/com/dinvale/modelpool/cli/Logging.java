@@ -1,0 +1,80 @@
+package com.dinvale.modelpool.cli;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.LayoutBase;
+import ch.qos.logback.core.encoder.JsonEscapeUtil;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.KeyValuePair;
+
+/** Logs one JSON object per line to standard error: warnings in a client command, and also events in a node. */
+public final class Logging extends ContextAwareBase implements Configurator {
+    private static final String NODE_PROPERTY = "node";
+
+    /** Adds {@code nodeId} to every line, at the level in {@code MODELPOOL_LOG_LEVEL} (default: info). */
+    public static void configureNode(String nodeId) {
+        LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        context.putProperty(NODE_PROPERTY, nodeId);
+        context.getLogger("com.dinvale.modelpool")
+                .setLevel(Level.toLevel(System.getenv("MODELPOOL_LOG_LEVEL"), Level.INFO));
+    }
+
+    @Override
+    public ExecutionStatus configure(LoggerContext context) {
+        LayoutWrappingEncoder<ILoggingEvent> encoder = new LayoutWrappingEncoder<>();
+        JsonLayout layout = new JsonLayout();
+        layout.setContext(context);
+        encoder.setLayout(layout);
+        encoder.setContext(context);
+        encoder.start();
+        ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
+        appender.setContext(context);
+        appender.setTarget("System.err");
+        appender.setEncoder(encoder);
+        appender.start();
+        Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        root.setLevel(Level.WARN);
+        root.addAppender(appender);
+        // Ratis warns about every failed call to a member that is down.
+        context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
+        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    private static final class JsonLayout extends LayoutBase<ILoggingEvent> {
+        @Override
+        public String doLayout(ILoggingEvent event) {
+            StringBuilder line =
+                    new StringBuilder("{\"time\":\"").append(event.getInstant()).append('"');
+            appendField(line, "level", event.getLevel());
+            appendField(line, "node", Objects.requireNonNullElse(getContext().getProperty(NODE_PROPERTY), ""));
+            appendField(
+                    line,
+                    "logger",
+                    event.getLoggerName().substring(event.getLoggerName().lastIndexOf('.') + 1));
+            appendField(line, "message", event.getFormattedMessage());
+            Objects.requireNonNullElse(event.getKeyValuePairs(), List.<KeyValuePair>of())
+                    .forEach(pair -> appendField(line, pair.key, pair.value));
+            if (event.getThrowableProxy() != null) {
+                appendField(line, "exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
+            }
+            return line.append("}\n").toString();
+        }
+
+        private static void appendField(StringBuilder line, String key, Object value) {
+            line.append(",\"")
+                    .append(key)
+                    .append("\":\"")
+                    .append(JsonEscapeUtil.jsonEscapeString(String.valueOf(value)))
+                    .append('"');
+        }
+    }
+}

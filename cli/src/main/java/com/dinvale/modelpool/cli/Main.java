@@ -1,0 +1,87 @@
+package com.dinvale.modelpool.cli;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code modelpool} command. Exit status: 0 success, 1 a check or operation failed, 2 bad usage or input. */
+@Command(
+        name = "modelpool",
+        description = "A shared model-serving pool with per-model quotas and reserves.",
+        footer = "%nEvery option can also be set in the environment: --worker-slots is MODELPOOL_WORKER_SLOTS.")
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Print the version.")
+    boolean versionRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+    }
+
+    /** Builds only the subcommand {@code name} if there is one, because reflection over all of them slows start-up. */
+    static CommandLine createCommandLine(String name) {
+        CommandLine commandLine = new CommandLine(new Main());
+        Subcommands.select(name).forEach(commandLine::addSubcommand);
+        commandLine
+                .getCommandSpec()
+                .version("modelpool "
+                        + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged"));
+        Converters.registerAll(commandLine);
+        return commandLine
+                .setExpandAtFiles(false)
+                .setDefaultValueProvider(Main::readEnvironmentDefault)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler((exception, failed, parsed) -> reportFailure(exception, failed));
+    }
+
+    private static @Nullable String readEnvironmentDefault(ArgSpec argument) {
+        if (argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()) {
+            return System.getenv("MODELPOOL_"
+                    + option.longestName()
+                            .replaceAll("^-+", "")
+                            .replace('-', '_')
+                            .toUpperCase(Locale.ROOT));
+        }
+        return null;
+    }
+
+    private static int reportUsageError(CommandLine.ParameterException exception, String[] arguments) {
+        CommandLine failed = exception.getCommandLine();
+        failed.getErr().println("modelpool: " + exception.getMessage());
+        CommandLine.UnmatchedArgumentException.printSuggestions(exception, failed.getErr());
+        failed.getErr().println("See '" + failed.getCommandSpec().qualifiedName() + " --help'.");
+        return 2;
+    }
+
+    private static int reportFailure(Exception exception, CommandLine failed) throws Exception {
+        Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+        if (cause instanceof InvalidInputException
+                || cause instanceof OperationFailedException
+                || cause instanceof UncheckedIOException) {
+            failed.getErr().println("modelpool: " + cause.getMessage());
+            return cause instanceof InvalidInputException ? 2 : 1;
+        }
+        throw exception;
+    }
+}

@@ -1,0 +1,21 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+
+/** A part of the leader that lives for one term. Every method runs on the controller's event loop. */
+public interface LeaderService {
+    /** A node has been welcomed. An older session with the same node id was closed before this call. */
+    default void onSessionOpened(NodeSession session) {}
+
+    /** Receives every message after the hello, heartbeats included. */
+    default void onMessage(NodeSession session, NodeMessage message) {}
+
+    default void onSessionClosed(NodeSession session) {}
+
+    /** Receives the committed policy: at the start of the term, then after each change, once it is sent to the nodes. */
+    default void onPolicy(PolicySnapshot policy) {}
+
+    /** The term has ended; cancels timers and fails pending operations. */
+    void close();
+}

@@ -1,0 +1,23 @@
+package com.dinvale.modelpool.gateway;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import org.jspecify.annotations.Nullable;
+
+/** Admission and routing, as the protocol front ends see them. Confined to the gateway's event loop. */
+public interface InferenceBackend {
+    /** Starts admission. The backend may invoke callbacks of {@code call} before it returns. */
+    CallHandle startCall(InferenceCall call);
+
+    /** Whether the gateway is warmed up, holds its lease and does not drain. */
+    boolean isReady();
+
+    PolicySnapshot getPolicy();
+
+    /** Whether a replica is ready; an empty {@code digest} stands for any approved one. */
+    boolean isModelReady(String modelName, String digest);
+
+    /** Returns the signature that a replica reported, or null if none has been ready. */
+    @Nullable
+    ModelSignature findSignature(String modelName, String digest);
+}
