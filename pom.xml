@@ -27,7 +27,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <protobuf.version>4.36.2</protobuf.version>
-    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
+    <!-- bin/modelpool builds into a directory of its own, so that a test can call it during a build. -->
+    <modelpool.target>target</modelpool.target>
+    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF -Xep:UnnamedVariable:OFF</errorprone.options>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -96,6 +98,7 @@
     </dependency>
   </dependencies>
   <build>
+    <directory>${project.basedir}/${modelpool.target}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

@@ -47,6 +47,7 @@ public final class CertificateAuthority {
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
     /** Certificates are valid from this long ago, because clocks differ. */
     private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path certificateFile;
@@ -82,18 +83,38 @@ public final class CertificateAuthority {
             X509CertificateHolder authority = readPem(certificateFile, X509CertificateHolder.class);
             PrivateKey authorityKey = new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class));
             KeyPair keys = generateKeys();
-            X500Name subject = new X500NameBuilder().addRDN(BCStyle.OU, role.getLabel()).addRDN(BCStyle.CN, "modelpool " + role.getLabel()).build();
+            X500Name subject = new X500NameBuilder()
+                    .addRDN(BCStyle.OU, role.getLabel())
+                    .addRDN(BCStyle.CN, "modelpool " + role.getLabel())
+                    .build();
             X509v3CertificateBuilder certificate = createBuilder(authority.getSubject(), subject, keys, validity)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                    .addExtension(Extension.authorityKeyIdentifier, false, new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
-                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}));
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new JcaX509ExtensionUtils()
+                                    .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {
+                        KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                    }));
             if (!hosts.isEmpty()) {
-                certificate.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts.stream().map(CertificateAuthority::createName).toArray(GeneralName[]::new)));
+                certificate.addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(hosts.stream()
+                                .map(CertificateAuthority::createName)
+                                .toArray(GeneralName[]::new)));
             }
             Files.createDirectories(outputDirectory);
-            Files.writeString(outputDirectory.resolve(TlsCredentials.AUTHORITY_FILE), Files.readString(certificateFile));
-            writeCredentials(certificate, authorityKey, keys, outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE), outputDirectory.resolve(TlsCredentials.KEY_FILE));
+            Files.writeString(
+                    outputDirectory.resolve(TlsCredentials.AUTHORITY_FILE), Files.readString(certificateFile));
+            writeCredentials(
+                    certificate,
+                    authorityKey,
+                    keys,
+                    outputDirectory.resolve(TlsCredentials.CERTIFICATE_FILE),
+                    outputDirectory.resolve(TlsCredentials.KEY_FILE));
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new OperationFailedException("cannot issue a certificate to " + outputDirectory + ": " + e, e);
         }
@@ -115,14 +136,32 @@ public final class CertificateAuthority {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException, GeneralSecurityException {
+    private static X509v3CertificateBuilder createBuilder(
+            X500Name issuer, X500Name subject, KeyPair keys, Duration validity)
+            throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(issuer, new BigInteger(127, RANDOM), Date.from(now.minus(CLOCK_TOLERANCE)), Date.from(now.plus(validity)), subject, keys.getPublic())
-                .addExtension(Extension.subjectKeyIdentifier, false, new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, RANDOM),
+                        Date.from(now.minus(CLOCK_TOLERANCE)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
     }
 
-    private static void writeCredentials(X509v3CertificateBuilder certificate, PrivateKey signingKey, KeyPair keys, Path certificateTarget, Path keyTarget) throws IOException, OperatorCreationException {
-        String certificatePem = formatPem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+    private static void writeCredentials(
+            X509v3CertificateBuilder certificate,
+            PrivateKey signingKey,
+            KeyPair keys,
+            Path certificateTarget,
+            Path keyTarget)
+            throws IOException, OperatorCreationException {
+        String certificatePem =
+                formatPem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
         SecretFiles.writeSecret(keyTarget, formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
         Files.writeString(certificateTarget, certificatePem);
     }
@@ -139,7 +178,8 @@ public final class CertificateAuthority {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
             Object value = parser.readObject();
             if (!type.isInstance(value)) {
-                throw new InvalidInputException(file + " does not start with a PEM block of type " + type.getSimpleName());
+                throw new InvalidInputException(
+                        file + " does not start with a PEM block of type " + type.getSimpleName());
             }
             return type.cast(value);
         }

@@ -35,8 +35,14 @@ public final class AdminClient implements AutoCloseable {
         this.controllers = List.copyOf(controllers);
         this.token = token;
         scheme = authorityFile == null ? "http://" : "https://";
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).connectTimeout(PROBE_TIMEOUT);
-        http = (authorityFile == null ? builder : builder.sslContext(TrustedAuthorities.createClientContext(authorityFile))).build();
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(PROBE_TIMEOUT);
+        http = (authorityFile == null
+                        ? builder
+                        : builder.sslContext(TrustedAuthorities.createClientContext(authorityFile)))
+                .build();
     }
 
     /** Returns the body of a successful GET, or throws. */
@@ -49,20 +55,27 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Returns the reply, whatever its status. Throws {@link OperationFailedException} if there is none. */
-    public AdminReply sendRequest(String method, String path, @Nullable String jsonBody, Map<String, String> headers, Duration timeout) {
+    public AdminReply sendRequest(
+            String method, String path, @Nullable String jsonBody, Map<String, String> headers, Duration timeout) {
         Address controller = selectController();
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(scheme + controller + path))
                 .timeout(timeout)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
-                .method(method, jsonBody == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(jsonBody));
+                .method(
+                        method,
+                        jsonBody == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofString(jsonBody));
         headers.forEach(request::setHeader);
         try {
             HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
             return new AdminReply(response.statusCode(), response.body());
         } catch (IOException e) {
-            throw new OperationFailedException("no reply from controller " + controller + " to " + method + " " + path
-                    + (method.equals("GET") ? "" : "; the outcome is unknown") + ": " + e, e);
+            throw new OperationFailedException(
+                    "no reply from controller " + controller + " to " + method + " " + path
+                            + (method.equals("GET") ? "" : "; the outcome is unknown") + ": " + e,
+                    e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new OperationFailedException("interrupted during " + method + " " + path, e);
@@ -75,7 +88,9 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private CompletableFuture<Integer> sendProbe(Address node) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(scheme + node + "/v2/health/ready")).timeout(PROBE_TIMEOUT).build();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(scheme + node + "/v2/health/ready"))
+                .timeout(PROBE_TIMEOUT)
+                .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);
     }
 
@@ -90,14 +105,19 @@ public final class AdminClient implements AutoCloseable {
                     return controller;
                 }))
                 .toList();
-        CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new)).whenComplete((unused, cause) -> probes.stream()
-                .filter(probe -> !probe.isCompletedExceptionally())
-                .findFirst()
-                .ifPresentOrElse(probe -> selected.complete(probe.join()), () -> selected.completeExceptionally(cause)));
+        CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
+                .whenComplete((unused, cause) -> probes.stream()
+                        .filter(probe -> !probe.isCompletedExceptionally())
+                        .findFirst()
+                        .ifPresentOrElse(
+                                probe -> selected.complete(probe.join()), () -> selected.completeExceptionally(cause)));
         try {
             return selected.join();
         } catch (CompletionException e) {
-            throw new OperationFailedException("no controller answers at " + controllers + " over " + scheme.replace("://", "") + ": " + e.getCause(), e);
+            throw new OperationFailedException(
+                    "no controller answers at " + controllers + " over " + scheme.replace("://", "") + ": "
+                            + e.getCause(),
+                    e);
         }
     }
 

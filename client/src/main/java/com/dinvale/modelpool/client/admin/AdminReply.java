@@ -12,7 +12,9 @@ public record AdminReply(int status, String body) {
         try {
             return JsonMapper.shared().readTree(body);
         } catch (JacksonException e) {
-            throw new OperationFailedException("the reply with HTTP status " + status + " is not JSON; is the address a controller's HTTP port?", e);
+            throw new OperationFailedException(
+                    "the reply with HTTP status " + status + " is not JSON; is the address a controller's HTTP port?",
+                    e);
         }
     }
 
@@ -22,6 +24,8 @@ public record AdminReply(int status, String body) {
             return parseJson();
         }
         String message = parseJson().path("error").asString(body) + " (HTTP " + status + ")";
-        throw status == 400 || status == 404 || status == 413 ? new InvalidInputException(message) : new OperationFailedException(message);
+        throw status == 400 || status == 404 || status == 413
+                ? new InvalidInputException(message)
+                : new OperationFailedException(message);
     }
 }

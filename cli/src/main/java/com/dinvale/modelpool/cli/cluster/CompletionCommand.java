@@ -1,0 +1,14 @@
+package com.dinvale.modelpool.cli.cluster;
+
+import com.dinvale.modelpool.cli.Main;
+import picocli.AutoComplete;
+import picocli.CommandLine.Command;
+
+/** Prints the shell completion script. */
+@Command(name = "completion", description = "Print a completion script for bash or zsh: source <(modelpool completion)")
+public final class CompletionCommand implements Runnable {
+    @Override
+    public void run() {
+        System.out.print(AutoComplete.bash("modelpool", Main.createCommandLine("")));
+    }
+}

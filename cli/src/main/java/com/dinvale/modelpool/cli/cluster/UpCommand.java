@@ -1,0 +1,142 @@
+package com.dinvale.modelpool.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.launcher.ExamplePool;
+import com.dinvale.modelpool.launcher.Installation;
+import com.dinvale.modelpool.launcher.LocalCluster;
+import com.dinvale.modelpool.launcher.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Starts or restarts a local cluster. An option that is not given keeps its saved value. */
+@Command(name = "up", description = "Start a local cluster with the Dinvale models, or restart the one in DIR.")
+public final class UpCommand implements Runnable {
+    private static final ClusterSpec DEFAULTS = ClusterSpec.createSmall(10, 2, 3);
+    private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Directory for the cluster's data and logs.")
+    Path directory = Path.of("");
+
+    @Option(names = "--workers", paramLabel = "N", description = "Number of workers (default: 10).")
+    @Nullable
+    Integer workers;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Number of gateways (default: 2).")
+    @Nullable
+    Integer gateways;
+
+    @Option(names = "--controllers", paramLabel = "N", description = "Number of controllers: 1, 3 or 5 (default: 3).")
+    @Nullable
+    Integer controllers;
+
+    @Option(names = "--worker-slots", paramLabel = "N", description = "Execution slots per worker (default: 2).")
+    @Nullable
+    Integer workerSlots;
+
+    @Option(
+            names = "--worker-memory",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Model memory per worker (default: 1GiB).")
+    @Nullable
+    Long workerMemory;
+
+    @Option(names = "--worker-max-models", paramLabel = "N", description = "Resident models per worker (default: 3).")
+    @Nullable
+    Integer workerMaxModels;
+
+    @Option(
+            names = "--store-bandwidth",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Bytes per second that the store sends (default: 10GB).")
+    @Nullable
+    Long storeBandwidth;
+
+    @Option(
+            names = "--worker-bandwidth",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Bytes per second of a worker's artifact traffic, each way (default: 1.25GB).")
+    @Nullable
+    Long workerBandwidth;
+
+    @Option(names = "--empty", description = "Create the cluster without models.")
+    boolean empty;
+
+    @Option(names = "--namespaces", description = "Put every node in a network namespace of its own (root only).")
+    boolean namespaces;
+
+    @Option(names = "--tls", description = "Create certificates under DIR/tls, and use TLS everywhere.")
+    boolean tls;
+
+    @Override
+    public void run() {
+        ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
+        LocalCluster cluster = LocalCluster.start(
+                Installation.getCurrent(), directory, createSpec(previous == null ? DEFAULTS : previous.spec()));
+        try {
+            if (!empty && (previous == null || !previous.bootstrapped())) {
+                ExamplePool.applyTo(cluster);
+            }
+            if (!Polling.pollCondition(SETTLE_TIMEOUT, () -> isSettled(cluster))) {
+                System.err.println("modelpool: the pool has not settled after " + SETTLE_TIMEOUT.toSeconds()
+                        + " s; see 'modelpool events'");
+            }
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        cluster.detach();
+        printSummary(cluster);
+    }
+
+    private ClusterSpec createSpec(ClusterSpec saved) {
+        return new ClusterSpec(
+                requireNonNullElse(workers, saved.workers()),
+                requireNonNullElse(gateways, saved.gateways()),
+                requireNonNullElse(controllers, saved.controllers()),
+                requireNonNullElse(workerSlots, saved.workerSlots()),
+                requireNonNullElse(workerMemory, saved.workerMemory()),
+                requireNonNullElse(workerMaxModels, saved.workerMaxModels()),
+                requireNonNullElse(storeBandwidth, saved.storeBandwidth()),
+                requireNonNullElse(workerBandwidth, saved.workerBandwidth()),
+                namespaces || saved.namespaces(),
+                tls || saved.tls(),
+                saved.cpuSets(),
+                saved.nodeOptions());
+    }
+
+    private static boolean isSettled(LocalCluster cluster) {
+        JsonNode status =
+                cluster.getAdminClient().sendRequest("GET", "/v1/status", null).parseJson();
+        return status.path("settled").asBoolean(false);
+    }
+
+    private static void printSummary(LocalCluster cluster) {
+        ClusterManifest manifest = cluster.getManifest();
+        String scheme = manifest.spec().tls() ? "https://" : "http://";
+        System.out.println("The cluster in " + cluster.getDirectory() + " is serving, with "
+                + manifest.spec().workers() + " workers.");
+        for (ClusterNode gateway : manifest.selectNodes(NodeRole.GATEWAY)) {
+            System.out.println("  " + gateway.id() + "  REST " + scheme + gateway.http() + "  gRPC " + gateway.grpc());
+        }
+        System.out.println("  admin API  " + scheme
+                + manifest.getControllerAddresses().getFirst() + "  token in " + manifest.adminTokenFile());
+        System.out.println("Stop it with: modelpool down --dir " + cluster.getDirectory());
+    }
+}

@@ -1,0 +1,102 @@
+package com.dinvale.modelpool.launcher;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The file {@code cluster.json} of a local cluster.
+ *
+ * @param caFile the certificate authority; null without TLS
+ * @param store the store's URL
+ * @param bootstrapped whether the controllers have had their one bootstrap
+ * @param network null without namespaces
+ */
+public record ClusterManifest(
+        int formatVersion,
+        String adminTokenFile,
+        @Nullable String caFile,
+        String store,
+        boolean bootstrapped,
+        ClusterSpec spec,
+        @Nullable NamespaceNetwork network,
+        List<ClusterNode> nodes) {
+    static final int FORMAT_VERSION = 1;
+    private static final String FILE_NAME = "cluster.json";
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    public static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(FILE_NAME));
+    }
+
+    public static ClusterManifest readFrom(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        if (!existsIn(directory)) {
+            throw new InvalidInputException(
+                    file + " does not exist; start a cluster with: modelpool up --dir " + directory);
+        }
+        try {
+            int version = MAPPER.readTree(file).path("format_version").asInt(0);
+            if (version != FORMAT_VERSION) {
+                throw new InvalidInputException(
+                        file + " has format_version " + version + "; this release reads " + FORMAT_VERSION);
+            }
+            return MAPPER.readValue(file, ClusterManifest.class);
+        } catch (JacksonException e) {
+            throw new InvalidInputException("cannot read " + file + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    void writeTo(Path directory) {
+        Path temporary = directory.resolve(FILE_NAME + ".new");
+        try {
+            MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporary, this);
+            Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException | JacksonException e) {
+            throw new OperationFailedException("cannot write " + temporary + ": " + e.getMessage(), e);
+        }
+    }
+
+    ClusterManifest withState(boolean isBootstrapped, List<ClusterNode> currentNodes) {
+        return new ClusterManifest(
+                formatVersion, adminTokenFile, caFile, store, isBootstrapped, spec, network, currentNodes);
+    }
+
+    public List<ClusterNode> selectNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.hasRole(role)).toList();
+    }
+
+    public @Nullable Path findAuthorityFile() {
+        return caFile == null ? null : Path.of(caFile);
+    }
+
+    public String readAdminToken() {
+        return SecretFiles.readToken(Path.of(adminTokenFile));
+    }
+
+    @JsonIgnore
+    public List<Address> getControllerAddresses() {
+        return selectNodes(NodeRole.CONTROLLER).stream()
+                .map(ClusterNode::parseHttpAddress)
+                .toList();
+    }
+
+    public AdminClient createAdminClient() {
+        return new AdminClient(getControllerAddresses(), readAdminToken(), findAuthorityFile());
+    }
+}

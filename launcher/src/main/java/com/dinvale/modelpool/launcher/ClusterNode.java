@@ -1,0 +1,31 @@
+package com.dinvale.modelpool.launcher;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of {@code cluster.json}. {@code command} runs the node in the foreground, in its namespace. */
+public record ClusterNode(
+        String id,
+        String role,
+        long pid,
+        List<String> command,
+        String dataDir,
+        @Nullable String namespace,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String grpc,
+        String http,
+        String logFile) {
+    public boolean hasRole(NodeRole expected) {
+        return role.equals(expected.getLabel());
+    }
+
+    public Address parseHttpAddress() {
+        return Address.parseAddress(http);
+    }
+
+    ClusterNode withPid(long newPid) {
+        return new ClusterNode(id, role, newPid, command, dataDir, namespace, grpc, http, logFile);
+    }
+}

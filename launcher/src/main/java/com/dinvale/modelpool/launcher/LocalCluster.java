@@ -1,0 +1,220 @@
+package com.dinvale.modelpool.launcher;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A cluster of node processes on this machine, with its files under one directory. Thread-safe. */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    /** Starting more JVMs at once than this only makes each slower, and the first ones time out. */
+    private static final int MAX_STARTING_NODES =
+            Math.max(4, 2 * Runtime.getRuntime().availableProcessors());
+
+    private final Path directory;
+    private final ClusterLayout layout;
+    private final NodeProcesses processes;
+    private final AdminClient adminClient;
+    private ClusterManifest manifest;
+
+    private LocalCluster(Path directory, ClusterLayout layout, ClusterManifest manifest) {
+        this.directory = directory;
+        this.layout = layout;
+        this.manifest = manifest;
+        adminClient = manifest.createAdminClient();
+        processes = new NodeProcesses(manifest.nodes());
+    }
+
+    /**
+     * Starts a cluster without models, or restarts the one in {@code clusterDirectory}, and returns when every node is
+     * ready. If that fails, no node is left running.
+     */
+    public static LocalCluster start(Installation installation, Path clusterDirectory, ClusterSpec spec) {
+        Path directory =
+                Directories.createDirectory(clusterDirectory.toAbsolutePath().normalize());
+        ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
+        ClusterLayout layout = new ClusterLayout(spec, previous);
+        if (previous != null) {
+            stopCluster(previous);
+        }
+        NodeCommands commands = new NodeCommands(installation, spec, directory, layout.getLocations());
+        if (!Files.exists(commands.getTokenFile())) {
+            SecretFiles.writeSecret(commands.getTokenFile(), SecretFiles.generateToken() + "\n");
+        }
+        if (spec.tls()) {
+            issueCertificates(commands.getTlsDirectory(), layout.getLocations());
+        }
+        LocalCluster cluster = new LocalCluster(
+                directory,
+                layout,
+                commands.createManifest(previous != null && previous.bootstrapped(), layout.getNetwork()));
+        try {
+            cluster.startNodes();
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
+    }
+
+    /** Kills the cluster's nodes and removes its namespaces. Keeps its data. */
+    public static void stopCluster(ClusterManifest manifest) {
+        NodeProcesses.killAll(manifest.nodes());
+        if (manifest.network() != null) {
+            manifest.network().deleteNamespaces();
+        }
+    }
+
+    private static void issueCertificates(Path tlsDirectory, List<NodeLocation> locations) {
+        CertificateAuthority authority = new CertificateAuthority(tlsDirectory);
+        for (NodeRole role : NodeRole.values()) {
+            List<String> hosts = new ArrayList<>(List.of("localhost"));
+            locations.stream()
+                    .filter(location -> location.role() == role)
+                    .map(NodeLocation::host)
+                    .distinct()
+                    .forEach(hosts::add);
+            authority.issueCertificate(role, hosts, Duration.ofDays(365), tlsDirectory.resolve(role.getLabel()));
+        }
+    }
+
+    private void startNodes() {
+        // Written first, so that `down` finds the nodes even if this process is killed.
+        saveManifest(false);
+        if (layout.getNetwork() != null) {
+            layout.getNetwork().createNamespaces(layout.getLocations());
+        }
+        List<String> coreIds = selectIds(NodeRole.STORE, NodeRole.CONTROLLER);
+        List<String> gatewayIds = selectIds(NodeRole.GATEWAY);
+        List<String> workerIds = selectIds(NodeRole.WORKER);
+        coreIds.forEach(id -> processes.startNode(id, false));
+        gatewayIds.forEach(id -> processes.startNode(id, false));
+        if (!getManifest().bootstrapped()) {
+            bootstrapControllers(adminClient, () -> coreIds.forEach(processes::checkRunning));
+            saveManifest(true);
+        }
+        coreIds.forEach(this::waitUntilReady);
+        for (int index = 0; index < workerIds.size() + MAX_STARTING_NODES; index++) {
+            if (index >= MAX_STARTING_NODES) {
+                waitUntilReady(workerIds.get(index - MAX_STARTING_NODES));
+            }
+            if (index < workerIds.size()) {
+                processes.startNode(workerIds.get(index), false);
+            }
+        }
+        gatewayIds.forEach(this::waitUntilReady);
+        saveManifest(true);
+        Polling.waitUntil(START_TIMEOUT, () -> "the leader to report " + workerIds.size() + " live workers", () -> {
+            AdminReply status = adminClient.sendRequest("GET", "/v1/status", null);
+            return status.status() == 200
+                    && status.parseJson()
+                                    .path("workers")
+                                    .valueStream()
+                                    .filter(worker -> worker.path("live").asBoolean(false))
+                                    .count()
+                            >= workerIds.size();
+        });
+    }
+
+    /** Bootstraps controllers that may still be starting. {@code checkProgress} may throw to end the wait. */
+    public static void bootstrapControllers(AdminClient adminClient, Runnable checkProgress) {
+        AtomicReference<String> lastReply = new AtomicReference<>("");
+        Polling.waitUntil(START_TIMEOUT, () -> "the controllers to bootstrap: " + lastReply.get(), () -> {
+            checkProgress.run();
+            try {
+                AdminReply reply = adminClient.sendRequest("POST", "/v1/bootstrap", "{}");
+                lastReply.set(reply.body());
+                return reply.status() == 200 || reply.status() == 409;
+            } catch (OperationFailedException e) {
+                lastReply.set(e.toString());
+                return false;
+            }
+        });
+    }
+
+    private List<String> selectIds(NodeRole... roles) {
+        return layout.getLocations().stream()
+                .filter(location -> List.of(roles).contains(location.role()))
+                .map(NodeLocation::id)
+                .toList();
+    }
+
+    private synchronized void saveManifest(boolean bootstrapped) {
+        manifest = manifest.withState(manifest.bootstrapped() || bootstrapped, processes.getNodes());
+        manifest.writeTo(directory);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Returns the manifest with the current process ids. */
+    public synchronized ClusterManifest getManifest() {
+        return manifest.withState(manifest.bootstrapped(), processes.getNodes());
+    }
+
+    public AdminClient getAdminClient() {
+        return adminClient;
+    }
+
+    /** Returns the processes, through which nodes are killed, paused and started again. */
+    public NodeProcesses getProcesses() {
+        return processes;
+    }
+
+    /** Waits for the node's readiness endpoint; fails at once, with the end of its log, if the node exits. */
+    public void waitUntilReady(String id) {
+        Polling.waitUntil(START_TIMEOUT, () -> id + " to be ready; " + processes.readLogTail(id), () -> {
+            processes.checkRunning(id);
+            return adminClient
+                            .probeReadiness(processes.getNode(id).parseHttpAddress())
+                            .join()
+                    == 200;
+        });
+    }
+
+    /** Starts or stops dropping every packet to and from the nodes. The cluster must use namespaces. */
+    public void setPartitioned(Collection<String> ids, boolean partitioned) {
+        NamespaceNetwork network = layout.getNetwork();
+        if (network == null) {
+            throw new OperationFailedException("a partition needs a cluster with namespaces");
+        }
+        network.setPartitioned(ids.stream().map(processes::getNode).toList(), partitioned);
+    }
+
+    /** Uploads {@code files} to the store, and returns their digests in the same order. */
+    public List<String> pushFiles(List<Path> files) {
+        if (!files.isEmpty()) {
+            throw new OperationFailedException("the store client is not available yet");
+        }
+        return List.of();
+    }
+
+    /** Lets go of the cluster and leaves it running. */
+    public void detach() {
+        saveManifest(false);
+        processes.close();
+        adminClient.close();
+        layout.close();
+    }
+
+    /** Stops the cluster, and keeps its data. */
+    @Override
+    public void close() {
+        processes.stopNodes();
+        stopCluster(getManifest());
+        processes.close();
+        adminClient.close();
+        layout.close();
+    }
+}

@@ -1,0 +1,155 @@
+package com.dinvale.modelpool.launcher;
+
+import static java.util.stream.Collectors.joining;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the command line of each node of a cluster, whose files lie under one directory on its host. */
+public final class NodeCommands {
+    static final String DATA_DIRECTORY_OPTION = "--data-dir";
+
+    private final Installation installation;
+    private final ClusterSpec spec;
+    private final Path directory;
+    private final List<NodeLocation> locations;
+    private final String storeUrl;
+    private final List<NodeLocation> controllers;
+
+    /** {@code locations} lists the store and every controller, and any other nodes. */
+    public NodeCommands(Installation installation, ClusterSpec spec, Path directory, List<NodeLocation> locations) {
+        this.installation = installation;
+        this.spec = spec;
+        this.directory = directory;
+        this.locations = locations;
+        storeUrl = (spec.tls() ? "https://" : "http://")
+                + selectRole(NodeRole.STORE).findFirst().orElseThrow().getHttpAddress();
+        controllers = selectRole(NodeRole.CONTROLLER).toList();
+    }
+
+    private Stream<NodeLocation> selectRole(NodeRole role) {
+        return locations.stream().filter(location -> location.role() == role);
+    }
+
+    public Path getTokenFile() {
+        return directory.resolve("admin.token");
+    }
+
+    /** Returns the directory of the certificate authority; each role's credentials are in a subdirectory named for it. */
+    public Path getTlsDirectory() {
+        return directory.resolve("tls");
+    }
+
+    /** Returns the manifest of a cluster that has not been started. */
+    public ClusterManifest createManifest(boolean bootstrapped, @Nullable NamespaceNetwork network) {
+        String authorityFile = spec.tls()
+                ? getTlsDirectory().resolve(TlsCredentials.AUTHORITY_FILE).toString()
+                : null;
+        return new ClusterManifest(
+                ClusterManifest.FORMAT_VERSION,
+                getTokenFile().toString(),
+                authorityFile,
+                storeUrl,
+                bootstrapped,
+                spec,
+                network,
+                locations.stream().map(this::createNode).toList());
+    }
+
+    private ClusterNode createNode(NodeLocation location) {
+        String role = location.role().getLabel();
+        Path dataDirectory = directory.resolve("nodes").resolve(location.id());
+        List<Object> command = new ArrayList<>();
+        if (location.namespace() != null) {
+            command.addAll(List.of("nsenter", "--net=" + NamespaceNetwork.getNamespaceFile(location.namespace())));
+        }
+        String cpuSet =
+                spec.cpuSets().getOrDefault(location.id(), spec.cpuSets().get(role));
+        if (cpuSet != null) {
+            command.addAll(List.of("taskset", "--cpu-list", cpuSet));
+        }
+        command.addAll(List.of(
+                installation.getExecutable(),
+                role,
+                "--id",
+                location.id(),
+                DATA_DIRECTORY_OPTION,
+                dataDirectory,
+                "--host",
+                location.host(),
+                "--http-port",
+                location.httpPort(),
+                "--process-group"));
+        boolean loopback = location.host().startsWith("127.");
+        if (spec.tls()) {
+            command.addAll(List.of("--tls-dir", getTlsDirectory().resolve(role)));
+        } else if (!loopback) {
+            command.add("--plaintext");
+        }
+        if (!loopback && location.role() == NodeRole.GATEWAY) {
+            command.add("--allow-anonymous");
+        }
+        command.addAll(createRoleOptions(location));
+        command.addAll(spec.nodeOptions().getOrDefault(role, List.of()));
+        return new ClusterNode(
+                location.id(),
+                role,
+                0,
+                command.stream().map(String::valueOf).toList(),
+                dataDirectory.toString(),
+                location.namespace(),
+                location.role() == NodeRole.GATEWAY ? location.getRoleAddress().toString() : null,
+                location.getHttpAddress().toString(),
+                directory.resolve("logs").resolve(location.id() + ".log").toString());
+    }
+
+    private List<Object> createRoleOptions(NodeLocation location) {
+        int linkPort = location.getLinkAddress().port();
+        int rolePort = location.getRoleAddress().port();
+        String controllerLinks = controllers.stream()
+                .map(controller -> controller.getLinkAddress().toString())
+                .collect(joining(","));
+        return switch (location.role()) {
+            case STORE -> List.of("--admin-token-file", getTokenFile(), "--bandwidth", spec.storeBandwidth());
+            case CONTROLLER ->
+                List.of(
+                        "--link-port",
+                        linkPort,
+                        "--raft-port",
+                        rolePort,
+                        "--peers",
+                        controllers.stream()
+                                .map(peer -> peer.id() + "=" + peer.getRoleAddress())
+                                .collect(joining(",")),
+                        "--admin-token-file",
+                        getTokenFile(),
+                        "--store",
+                        storeUrl);
+            case GATEWAY -> List.of("--link-port", linkPort, "--grpc-port", rolePort, "--controllers", controllerLinks);
+            case WORKER ->
+                List.of(
+                        "--link-port",
+                        linkPort,
+                        "--artifact-port",
+                        rolePort,
+                        "--controllers",
+                        controllerLinks,
+                        "--store",
+                        storeUrl,
+                        "--slots",
+                        spec.workerSlots(),
+                        "--memory",
+                        spec.workerMemory(),
+                        "--max-models",
+                        spec.workerMaxModels(),
+                        "--artifact-bandwidth",
+                        spec.workerBandwidth());
+            case MONITOR -> throw new IllegalArgumentException("role monitor has no node command");
+        };
+    }
+}

@@ -1,0 +1,72 @@
+package com.dinvale.modelpool.launcher;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Picks free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a node that is
+ * down. Ports come in blocks; holding a block's first port keeps a cluster that starts at the same time out of it.
+ */
+final class PortReservation implements AutoCloseable {
+    private static final int FIRST_PORT = 10_240;
+    private static final int BLOCK_SIZE = 1 + 21 * NodeLocation.PORT_COUNT;
+    private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+
+    private final Set<Integer> assignedPorts;
+    private final List<ServerSocket> heldSockets = new ArrayList<>();
+    private final int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+    private int triedBlockCount;
+    private int nextPort;
+    private int blockEnd;
+
+    /** {@code assignedPorts} are the first ports of nodes that are down and keep their ports. */
+    PortReservation(Set<Integer> assignedPorts) {
+        this.assignedPorts = assignedPorts;
+    }
+
+    /** Returns the first of {@link NodeLocation#PORT_COUNT} consecutive free ports. */
+    int reservePorts() {
+        while (nextPort == blockEnd) {
+            if (triedBlockCount == BLOCK_COUNT) {
+                throw new OperationFailedException("too few free ports from " + FIRST_PORT + " to 32767");
+            }
+            claimBlock(FIRST_PORT + (firstBlock + triedBlockCount++) % BLOCK_COUNT * BLOCK_SIZE);
+        }
+        nextPort += NodeLocation.PORT_COUNT;
+        return nextPort - NodeLocation.PORT_COUNT;
+    }
+
+    private void claimBlock(int blockStart) {
+        if (assignedPorts.stream().anyMatch(port -> port > blockStart && port < blockStart + BLOCK_SIZE)) {
+            return;
+        }
+        try {
+            heldSockets.add(new ServerSocket(blockStart, 1, InetAddress.getLoopbackAddress()));
+            for (int port = blockStart + 1; port < blockStart + BLOCK_SIZE; port++) {
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+            }
+            nextPort = blockStart + 1;
+            blockEnd = blockStart + BLOCK_SIZE;
+        } catch (IOException e) {
+            // A port of the block is in use, so the caller tries the next block.
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            for (ServerSocket socket : heldSockets) {
+                socket.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
