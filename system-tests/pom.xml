@@ -8,6 +8,9 @@
   </parent>
   <artifactId>modelpool-system-tests</artifactId>
   <description>Tests on real processes, and architecture rules</description>
+  <properties>
+    <modelpool.systemTestForks>1</modelpool.systemTestForks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.dinvale.modelpool</groupId>
@@ -21,4 +24,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${modelpool.systemTestForks}</forkCount>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -54,21 +54,28 @@ public final class Link<S extends MessageLite> {
             payload.release();
             return;
         }
-        ByteBuf head = channel.alloc().ioBuffer(FRAME_PREFIX_BYTES + Integer.BYTES + header.length);
+
         if (payload.readableBytes() > FRAGMENT_BYTES) {
-            head.writeInt(header.length).writeBytes(header);
+            ByteBuf head = channel.alloc()
+                    .ioBuffer(Integer.BYTES + header.length)
+                    .writeInt(header.length)
+                    .writeBytes(header);
             largeBodies.add(channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload));
             largeBodyBytes += bodyBytes;
         } else {
-            head.writeInt(bodyBytes).writeByte(WHOLE).writeInt(header.length).writeBytes(header);
-            channel.write(head, channel.voidPromise());
-            if (payload.isReadable()) {
-                channel.write(payload, channel.voidPromise());
-            } else {
-                payload.release();
-            }
+            ByteBuf frame = startFrame(WHOLE, bodyBytes).writeInt(header.length).writeBytes(header);
+            frame.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+            payload.release();
+            channel.write(frame, channel.voidPromise());
         }
         scheduleFlush();
+    }
+
+    private ByteBuf startFrame(byte kind, int bodyBytes) {
+        return channel.alloc()
+                .ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
+                .writeInt(bodyBytes)
+                .writeByte(kind);
     }
 
     /** Returns approximately how many bytes wait for room in the socket. */
@@ -111,15 +118,14 @@ public final class Link<S extends MessageLite> {
         flushScheduled = false;
         ByteBuf body = largeBodies.peek();
         if (body != null && channel.isWritable()) {
-            ByteBuf fragment = body.readRetainedSlice(Math.min(FRAGMENT_BYTES, body.readableBytes()));
-            largeBodyBytes -= fragment.readableBytes();
-            ByteBuf prefix = channel.alloc().ioBuffer(FRAME_PREFIX_BYTES).writeInt(fragment.readableBytes());
-            prefix.writeByte(body.isReadable() ? FRAGMENT : LAST_FRAGMENT);
+            int fragmentBytes = Math.min(FRAGMENT_BYTES, body.readableBytes());
+            ByteBuf frame = startFrame(fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT, fragmentBytes)
+                    .writeBytes(body, fragmentBytes);
+            largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
                 largeBodies.remove().release();
             }
-            channel.write(prefix, channel.voidPromise());
-            channel.write(fragment, channel.voidPromise());
+            channel.write(frame, channel.voidPromise());
         }
         channel.flush();
         if (!largeBodies.isEmpty() && channel.isWritable() && !flushScheduled) {

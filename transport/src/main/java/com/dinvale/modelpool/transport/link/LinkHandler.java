@@ -15,6 +15,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LinkHandler<R extends MessageLite, S extends MessageLite> extends ByteToMessageDecoder {
     static final int MAGIC = 0x4d504f4c;
     static final int WIRE_VERSION = 1;
+    private static final String CLOSED = "connection closed";
     private static final int PREAMBLE_BYTES = 8;
     private static final int PREAMBLE_TIMEOUT_SECONDS = 10;
     private static final Logger LOG = LoggerFactory.getLogger(LinkHandler.class);
@@ -68,8 +70,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused)
-            throws InvalidProtocolBufferException {
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
         if (failure != null || (link != null && link.isClosing())) {
             input.skipBytes(input.readableBytes());
         } else if (link != null) {
@@ -100,7 +101,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         }
     }
 
-    private void decodeFrame(ChannelHandlerContext context, ByteBuf input) throws InvalidProtocolBufferException {
+    private void decodeFrame(ChannelHandlerContext context, ByteBuf input) {
         if (input.readableBytes() < Link.FRAME_PREFIX_BYTES) {
             return;
         }
@@ -136,13 +137,18 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         }
     }
 
-    private void deliverMessage(ByteBuf body) throws InvalidProtocolBufferException {
+    private void deliverMessage(ByteBuf body) {
         int headerBytes = body.readableBytes() < Integer.BYTES ? -1 : body.readInt();
         if (headerBytes < 0 || headerBytes > body.readableBytes()) {
             throw new CorruptedFrameException(
                     "header length " + headerBytes + " does not fit a body of " + body.writerIndex() + " bytes");
         }
-        R message = parser.parseFrom(ByteBufUtil.getBytes(body, body.readerIndex(), headerBytes));
+        R message;
+        try {
+            message = parser.parseFrom(ByteBufUtil.getBytes(body, body.readerIndex(), headerBytes));
+        } catch (InvalidProtocolBufferException e) {
+            throw new CorruptedFrameException("malformed header: " + e.getMessage(), e);
+        }
         listener.onMessage(message, body.skipBytes(headerBytes));
     }
 
@@ -156,7 +162,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (failure == null) {
-            failure = String.valueOf(cause.getMessage());
+            failure = Objects.requireNonNullElse(cause.getMessage(), CLOSED);
             if (cause instanceof CorruptedFrameException || cause.getCause() instanceof IOException) {
                 LOG.warn("closing the link with {}: {}", context.channel().remoteAddress(), failure);
             } else if (!(cause instanceof IOException)) {
@@ -176,7 +182,7 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
             fragments.release();
             fragments = null;
         }
-        reportClosed(failure != null ? failure : "connection closed");
+        reportClosed(failure != null ? failure : CLOSED);
     }
 
     void reportClosed(String cause) {

@@ -1,0 +1,93 @@
+package com.dinvale.modelpool.transport.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+class FramePropertiesTest {
+    private final LinkTest.Recorder<GatewayMessage, WorkerMessage> receiver = new LinkTest.Recorder<>();
+
+    @Property(tries = 200, seed = "1")
+    void messagesSurviveAnySplitOfTheStream(
+            @ForAll @Size(max = 6) List<@IntRange(max = 200_000) Integer> payloadSizes, @ForAll long seed) {
+        Random random = new Random(seed);
+        LinkTest.Recorder<GatewayMessage, WorkerMessage> recorder = new LinkTest.Recorder<>();
+        EmbeddedChannel channel = createChannel(recorder);
+        ByteBuf stream = encodeStream(payloadSizes);
+        while (stream.isReadable()) {
+            channel.writeInbound(
+                    stream.readBytes(Math.min(stream.readableBytes(), 1 + random.nextInt(1 << random.nextInt(18)))));
+        }
+        assertThat(recorder.received).hasSameSizeAs(payloadSizes).allSatisfy(entry -> {
+            int size = (int) ((GatewayMessage) entry.get(0)).getCancel().getAttemptId();
+            assertThat((byte[]) entry.get(1)).isEqualTo(createPayload(size));
+        });
+        channel.finishAndReleaseAll();
+    }
+
+    @Property(tries = 3000, seed = "2")
+    void corruptStreamClosesOnlyItsLinkAndReleasesItsBuffers(@ForAll long seed) {
+        Random random = new Random(seed);
+        ByteBuf stream = encodeStream(List.of(0, 3, 9));
+        for (int index = random.nextInt(3); index >= 0; index--) {
+            stream.setByte(random.nextInt(stream.readableBytes()), random.nextInt(256));
+        }
+        LinkTest.Recorder<GatewayMessage, WorkerMessage> recorder = new LinkTest.Recorder<>();
+        EmbeddedChannel channel = createChannel(recorder);
+        channel.writeInbound(stream);
+        channel.finishAndReleaseAll();
+        assertThat(recorder.closed).isCompleted();
+        assertThat(recorder.closed.join()).doesNotContain("Exception");
+        assertThat(stream.refCnt()).isZero();
+    }
+
+    @Property(tries = 50, seed = "3")
+    void oversizedFrameIsRefusedFromItsPrefix(@ForAll @IntRange(min = Link.MAX_MESSAGE_BYTES + 1) int bodyBytes) {
+        EmbeddedChannel channel = createChannel(receiver);
+        channel.writeInbound(encodeStream(List.of()).writeInt(bodyBytes).writeByte(Link.WHOLE));
+        assertThat(channel.isOpen()).isFalse();
+        channel.finishAndReleaseAll();
+    }
+
+    private static EmbeddedChannel createChannel(LinkListener<GatewayMessage, WorkerMessage> listener) {
+        return new EmbeddedChannel(new LinkHandler<>(2, GatewayMessage.parser(), Set.of(), listener));
+    }
+
+    private static ByteBuf encodeStream(List<Integer> payloadSizes) {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        Link<GatewayMessage> link = new Link<>(channel);
+        payloadSizes.forEach(
+                size -> link.send(LinkTest.createMessage(size), Unpooled.wrappedBuffer(createPayload(size))));
+        do {
+            link.scheduleFlush();
+            channel.runPendingTasks();
+        } while (link.getPendingBytes() > 0);
+        ByteBuf stream = Unpooled.buffer()
+                .writeInt(LinkHandler.MAGIC)
+                .writeShort(LinkHandler.WIRE_VERSION)
+                .writeShort(2);
+        for (Object written : channel.outboundMessages()) {
+            stream.writeBytes(ByteBufUtil.getBytes((ByteBuf) written));
+        }
+        channel.finishAndReleaseAll();
+        return stream;
+    }
+
+    private static byte[] createPayload(int size) {
+        byte[] payload = new byte[size];
+        new Random(size).nextBytes(payload);
+        return payload;
+    }
+}

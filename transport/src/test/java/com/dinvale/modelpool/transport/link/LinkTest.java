@@ -1,0 +1,175 @@
+package com.dinvale.modelpool.transport.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.Cancel;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class LinkTest {
+    private final NodeLoop loop = new NodeLoop("test");
+    private final Recorder<GatewayMessage, WorkerMessage> server = new Recorder<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopLoop() {
+        loop.close();
+    }
+
+    @Test
+    void smallMessageOvertakesLargeOneAndBothArriveWhole() throws Exception {
+        Link<GatewayMessage> link =
+                dial(Security.LOOPBACK, listen(Security.LOOPBACK)).opened.get();
+        byte[] large = new byte[5_000_001];
+        new Random(1).nextBytes(large);
+        loop.execute(() -> {
+            link.send(createMessage(1), Unpooled.wrappedBuffer(large));
+            link.send(createMessage(2), Unpooled.wrappedBuffer(new byte[] {7}));
+        });
+        assertThat(server.received.take()).containsExactly(createMessage(2), new byte[] {7});
+        assertThat(server.received.take()).containsExactly(createMessage(1), large);
+    }
+
+    @Test
+    void peerThatDoesNotReadLosesItsLink() throws Exception {
+        var client = dial(Security.LOOPBACK, listen(Security.LOOPBACK));
+        Link<GatewayMessage> link = client.opened.get();
+        server.opened.get().getChannel().config().setAutoRead(false);
+        byte[] payload = new byte[Link.FRAGMENT_BYTES];
+        loop.execute(() -> {
+            for (int index = 0; index < 4000; index++) {
+                link.send(createMessage(index), Unpooled.wrappedBuffer(payload));
+            }
+        });
+        assertThat(client.closed.get()).isEqualTo("connection closed");
+    }
+
+    @Test
+    void wrongPortNamesBothProtocols() throws Exception {
+        Recorder<ControllerMessage, NodeMessage> client = new Recorder<>();
+        LinkProtocol.createControl().dial(new Transport(loop, Security.LOOPBACK), listen(Security.LOOPBACK), client);
+        assertThat(client.closed.get()).contains("speaks protocol 2", "expected protocol 1");
+        assertThat(client.opened).isNotDone();
+    }
+
+    @Test
+    void portInUseNamesTheAddress() {
+        Address address = listen(Security.LOOPBACK);
+        assertThatThrownBy(() -> LinkProtocol.createDispatch()
+                        .listen(new Transport(loop, Security.LOOPBACK), address, () -> server))
+                .isInstanceOf(OperationFailedException.class)
+                .hasMessageContainingAll(address.toString(), "in use");
+    }
+
+    @Test
+    void plaintextOffLoopbackIsRefused() {
+        assertThatThrownBy(() -> LinkProtocol.createDispatch()
+                        .listen(new Transport(loop, Security.LOOPBACK), new Address("0.0.0.0", 0), () -> server))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("--tls-dir");
+    }
+
+    @Test
+    void tlsAcceptsOnlyTheExpectedRoleFromTheSameAuthority() throws Exception {
+        Address address = listen(issue("authority", NodeRole.WORKER, "server"));
+        for (Security intruder : List.of(
+                Security.LOOPBACK,
+                issue("authority", NodeRole.MONITOR, "monitor"),
+                issue("other", NodeRole.GATEWAY, "foreign"))) {
+            dial(intruder, address).closed.get();
+            assertThat(server.opened).isNotDone();
+        }
+        Link<GatewayMessage> link = dial(issue("authority", NodeRole.GATEWAY, "client"), address)
+                .opened
+                .get();
+        loop.execute(() -> link.send(createMessage(3)));
+        assertThat(server.received.take()).containsExactly(createMessage(3), new byte[0]);
+    }
+
+    @Test
+    void replacedCredentialsApplyToNewLinks() throws Exception {
+        Address address = listen(issue("old", NodeRole.WORKER, "server"));
+        Security client = issue("new", NodeRole.GATEWAY, "client");
+        var before = dial(client, address);
+        before.closed.get();
+        assertThat(before.opened).isNotDone();
+        issue("new", NodeRole.WORKER, "server");
+        assertThat(dial(client, address).opened.get()).isNotNull();
+    }
+
+    private Security issue(String authority, NodeRole role, String name) {
+        new CertificateAuthority(directory.resolve(authority))
+                .issueCertificate(role, List.of("localhost"), Duration.ofDays(1), directory.resolve(name));
+        return new Security(directory.resolve(name), false);
+    }
+
+    private Address listen(Security security) {
+        return new Address(
+                "localhost",
+                LinkProtocol.createDispatch()
+                        .listen(new Transport(loop, security), new Address("localhost", 0), () -> server)
+                        .getPort());
+    }
+
+    private Recorder<WorkerMessage, GatewayMessage> dial(Security security, Address address) {
+        Recorder<WorkerMessage, GatewayMessage> client = new Recorder<>();
+        LinkProtocol.createDispatch().dial(new Transport(loop, security), address, client);
+        return client;
+    }
+
+    static GatewayMessage createMessage(long id) {
+        return GatewayMessage.newBuilder()
+                .setCancel(Cancel.newBuilder().setAttemptId(id))
+                .build();
+    }
+
+    static final class Recorder<R extends MessageLite, S extends MessageLite> implements LinkListener<R, S> {
+        final CompletableFuture<Link<S>> opened = new CompletableFuture<>();
+        final CompletableFuture<String> closed = new CompletableFuture<>();
+        final BlockingQueue<List<Object>> received = new LinkedBlockingQueue<>();
+
+        @Override
+        public void onOpened(Link<S> link) {
+            opened.complete(link);
+        }
+
+        @Override
+        public void onMessage(R message, ByteBuf payload) {
+            received.add(List.of(message, ByteBufUtil.getBytes(payload)));
+        }
+
+        @Override
+        public void onClosed(String cause) {
+            closed.complete(cause);
+        }
+    }
+}
