@@ -1,0 +1,66 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: store}
+spec:
+  serviceName: store
+  podManagementPolicy: Parallel
+  replicas: 1
+  selector: {matchLabels: {app: modelpool, role: store}}
+  template:
+    metadata: {labels: {app: modelpool, role: store}}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 60
+      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: modelpool, role: store}}
+      # A mounted secret is readable by the group; the token file must have mode 0600.
+      initContainers:
+        - name: copy-token
+          image: modelpool
+          command: [install, --mode=600, /secret/admin.token, /run/modelpool/admin.token]
+          volumeMounts:
+            - {name: secret, mountPath: /secret}
+            - {name: token, mountPath: /run/modelpool}
+      containers:
+        - name: store
+          image: modelpool
+          args:
+            - store
+            - --id=$(POD_NAME)
+            - --advertise-host=$(POD_NAME).store
+            - --tls-dir=/etc/modelpool/tls
+            - --admin-token-file=/run/modelpool/admin.token
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          ports:
+            - {name: http, containerPort: 8300}
+          readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30}
+          resources: {requests: {cpu: "1", memory: 1Gi}}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/modelpool/tls}
+            - {name: data, mountPath: /var/lib/modelpool}
+            - {name: token, mountPath: /run/modelpool}
+      volumes:
+        - {name: tls, secret: {secretName: store-tls}}
+        - {name: secret, secret: {secretName: admin-token}}
+        - {name: token, emptyDir: {medium: Memory}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}
+---
+# Gives each pod a DNS name, also before it is ready.
+apiVersion: v1
+kind: Service
+metadata: {name: store}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: modelpool, role: store}
+  ports:
+    - {name: http, port: 8300}

@@ -1,0 +1,64 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: worker}
+spec:
+  serviceName: worker
+  podManagementPolicy: Parallel
+  replicas: 10
+  selector: {matchLabels: {app: modelpool, role: worker}}
+  template:
+    metadata: {labels: {app: modelpool, role: worker}}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 120
+      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: modelpool, role: worker}}
+      containers:
+        - name: worker
+          image: modelpool
+          args:
+            - worker
+            - --id=$(POD_NAME)
+            - --advertise-host=$(POD_NAME).worker
+            - --tls-dir=/etc/modelpool/tls
+            - --controllers=controller-0.controller:8101,controller-1.controller:8101,controller-2.controller:8101
+            - --store=https://store-0.store:8300
+            - --memory=3GiB
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          ports:
+            - {name: http, containerPort: 8200}
+            - {name: link, containerPort: 8201}
+            - {name: artifact, containerPort: 8202}
+          readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30}
+          resources: {requests: {cpu: "2", memory: 4Gi}, limits: {cpu: "2", memory: 4Gi}}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/modelpool/tls}
+            - {name: data, mountPath: /var/lib/modelpool}
+      volumes:
+        - {name: tls, secret: {secretName: worker-tls}}
+        - {name: data, emptyDir: {}}
+---
+# Gives each pod a DNS name, also before it is ready.
+apiVersion: v1
+kind: Service
+metadata: {name: worker}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: modelpool, role: worker}
+  ports:
+    - {name: http, port: 8200}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: worker}
+spec:
+  maxUnavailable: 10%
+  selector: {matchLabels: {app: modelpool, role: worker}}
