@@ -14,6 +14,9 @@ public interface LeaderContext {
     /** Returns the Raft term, prefixed by the recovery epoch. */
     long getTerm();
 
+    /** Returns the id of this controller. */
+    String getLeaderId();
+
     Scheduler getScheduler();
 
     PolicySnapshot getPolicy();

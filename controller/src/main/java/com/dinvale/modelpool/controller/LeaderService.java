@@ -2,9 +2,13 @@ package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.controller.admin.AdminRoutes;
 
 /** A part of the leader that lives for one term. Every method runs on the controller's event loop. */
 public interface LeaderService {
+    /** Adds the service's admin routes. Called once, before any other method. */
+    default void registerRoutes(AdminRoutes routes) {}
+
     /** A node has been welcomed. An older session with the same node id was closed before this call. */
     default void onSessionOpened(NodeSession session) {}
 
