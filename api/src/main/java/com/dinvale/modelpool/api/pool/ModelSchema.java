@@ -1,0 +1,221 @@
+package com.dinvale.modelpool.api.pool;
+
+import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.Durations;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts one entry of {@code models} to a {@link ModelPolicy} and back. */
+public final class ModelSchema {
+    /** The syntax of the names of models, tokens and keys. */
+    public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+    public static final String NAME_RULE = "1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit";
+
+    private static final List<String> KEYS = List.of(
+            "name",
+            "priority",
+            "runtime",
+            "approved_digests",
+            "active_digest",
+            "memory",
+            "deadline",
+            "fallback",
+            "quota",
+            "reserve",
+            "standby_replicas",
+            "max_replicas");
+    /** The fallback is sent in a header. */
+    private static final Pattern FALLBACK = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
+
+    private static final int MAX_DIGESTS = 256;
+    private static final int MAX_COUNT = 1_000_000;
+    private static final int MAX_RATE = 1_000_000_000;
+    private static final long MAX_MEMORY_BYTES = 16L << 40;
+    private static final long MIN_DEADLINE_NANOS = 1_000_000;
+    private static final long DEFAULT_DEADLINE_NANOS = 10_000_000_000L;
+    private static final long MAX_DEADLINE_NANOS = 3_600_000_000_000L;
+
+    private ModelSchema() {}
+
+    /** Fills in every default except {@code memory}, which needs the artifacts' sizes. */
+    static ModelPolicy parseModel(int index, @Nullable Object entry) {
+        boolean named = entry instanceof Map<?, ?> map
+                && map.get("name") instanceof String name
+                && NAME.matcher(name).matches();
+        Fields fields = new Fields(
+                "models[" + (named && entry instanceof Map<?, ?> map ? map.get("name") : index) + "]", entry, KEYS);
+        ModelPolicy.Builder model = ModelPolicy.newBuilder()
+                .setName(fields.getText("name", NAME, NAME_RULE))
+                .setRuntime(
+                        fields.hasKey("runtime")
+                                ? fields.getChoice("runtime", List.of("synthetic", "onnx"))
+                                : "synthetic");
+        if (fields.hasKey("priority")) {
+            model.setPriority(Priority.valueOf(fields.getChoice("priority", List.of("critical", "standard", "bulk"))
+                    .toUpperCase(Locale.ROOT)));
+        }
+        for (String key : List.of("reserve", "deadline")) {
+            if (model.getPriority() == Priority.CRITICAL && !fields.hasKey(key)) {
+                throw new InvalidInputException(fields.getPath(key) + " is required for priority critical");
+            }
+        }
+        if (fields.hasKey("fallback")) {
+            model.setFallback(fields.getText(
+                    "fallback", FALLBACK, "1 to 256 printable ASCII characters without surrounding spaces"));
+        }
+        parseDigests(fields, model);
+        parseMemoryAndDeadline(fields, model);
+        parseQuota(fields.getMapping("quota", List.of("rate", "burst")), model);
+        if (fields.hasKey("reserve")) {
+            parseReserve(fields.getMapping("reserve", List.of("slots", "replicas")), model);
+        }
+        parseReplicaLimits(fields, model);
+        return model.build();
+    }
+
+    private static void parseDigests(Fields fields, ModelPolicy.Builder model) {
+        String path = fields.getPath("approved_digests");
+        Set<String> digests = new LinkedHashSet<>();
+        for (Object element : fields.getList("approved_digests", MAX_DIGESTS)) {
+            String digest = Fields.parseScalar(path, element, Digests::parseDigest);
+            if (!digests.add(digest)) {
+                throw new InvalidInputException(path + " has the duplicate digest " + digest);
+            }
+            model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest));
+        }
+        if (fields.hasKey("active_digest")) {
+            model.setActiveDigest(fields.parseValue("active_digest", Digests::parseDigest));
+            if (!digests.contains(model.getActiveDigest())) {
+                throw fields.createError("active_digest", "one of approved_digests");
+            }
+        } else if (digests.size() > 1) {
+            throw new InvalidInputException(
+                    fields.getPath("active_digest") + " is required with " + digests.size() + " approved digests");
+        } else {
+            digests.forEach(model::setActiveDigest);
+        }
+    }
+
+    private static void parseMemoryAndDeadline(Fields fields, ModelPolicy.Builder model) {
+        model.setMemoryDerived(!fields.hasKey("memory"));
+        if (fields.hasKey("memory")) {
+            model.setMemoryBytes(fields.parseValue("memory", ByteSizes::parseSize));
+            if (model.getMemoryBytes() < 1 || model.getMemoryBytes() > MAX_MEMORY_BYTES) {
+                throw fields.createError("memory", "1 byte to " + ByteSizes.formatSize(MAX_MEMORY_BYTES));
+            }
+        }
+        model.setDeadlineNanos(
+                fields.hasKey("deadline")
+                        ? fields.parseValue("deadline", Durations::parseDuration)
+                                .toNanos()
+                        : DEFAULT_DEADLINE_NANOS);
+        if (model.getDeadlineNanos() < MIN_DEADLINE_NANOS || model.getDeadlineNanos() > MAX_DEADLINE_NANOS) {
+            throw fields.createError("deadline", "1ms to 1h");
+        }
+    }
+
+    private static void parseQuota(Fields quota, ModelPolicy.Builder model) {
+        model.setQuotaRate(quota.getNumber("rate", 0, MAX_RATE))
+                .setBurstDerived(!quota.hasKey("burst"))
+                .setQuotaBurst(
+                        quota.hasKey("burst")
+                                ? quota.getNumber("burst", 1, MAX_RATE)
+                                : Math.max(10, model.getQuotaRate() / 4));
+    }
+
+    /** A missing {@code replicas} gives one replica per slot, and a critical model's missing {@code slots} one slot per replica. */
+    private static void parseReserve(Fields reserve, ModelPolicy.Builder model) {
+        boolean critical = model.getPriority() == Priority.CRITICAL;
+        if (reserve.hasKey("slots") || (critical && !reserve.hasKey("replicas"))) {
+            model.setReserveSlots(reserve.getNumber("slots", 0, MAX_COUNT));
+            if (critical && model.getReserveSlots() == 0) {
+                throw reserve.createError("slots", "more than 0 for priority critical");
+            }
+        }
+        model.setReserveReplicas(
+                reserve.hasKey("replicas")
+                        ? (int) reserve.getWholeNumber("replicas", critical ? 1 : 0, MAX_COUNT)
+                        : (int) Math.ceil(model.getReserveSlots()));
+        if (critical && !reserve.hasKey("slots")) {
+            model.setReserveSlots(model.getReserveReplicas());
+        }
+    }
+
+    private static void parseReplicaLimits(Fields fields, ModelPolicy.Builder model) {
+        if (fields.hasKey("standby_replicas")) {
+            if (!(fields.getValue("standby_replicas") instanceof String text)) {
+                model.setStandbyReplicas((int) fields.getWholeNumber("standby_replicas", 0, MAX_COUNT));
+            } else if (!text.equalsIgnoreCase("auto")) {
+                throw fields.createError("standby_replicas", "auto or a whole number");
+            }
+        }
+        if (fields.hasKey("max_replicas")) {
+            model.setMaxReplicas((int) fields.getWholeNumber("max_replicas", 0, MAX_COUNT));
+            if (model.getMaxReplicas() < model.getReserveReplicas()) {
+                throw fields.createError(
+                        "max_replicas", "at least reserve.replicas, which is " + model.getReserveReplicas());
+            }
+        }
+    }
+
+    /** Leaves out the derived values, so that they stay derived when the result is applied. */
+    static Map<String, Object> formatModel(ModelPolicy model) {
+        Map<String, Object> entry = new LinkedHashMap<>();
+        entry.put("name", model.getName());
+        entry.put("priority", model.getPriority().name().toLowerCase(Locale.ROOT));
+        entry.put("runtime", model.getRuntime());
+        entry.put("approved_digests", listDigests(model));
+        if (!model.getActiveDigest().isEmpty()) {
+            entry.put("active_digest", model.getActiveDigest());
+        }
+        if (!model.getMemoryDerived()) {
+            String size = ByteSizes.formatSize(model.getMemoryBytes());
+            entry.put("memory", size.endsWith("B") ? size : (Object) model.getMemoryBytes());
+        }
+        entry.put("deadline", Durations.formatNanos(model.getDeadlineNanos()));
+        if (!model.getFallback().isEmpty()) {
+            entry.put("fallback", model.getFallback());
+        }
+        Map<String, Object> quota = new LinkedHashMap<>();
+        quota.put("rate", formatNumber(model.getQuotaRate()));
+        if (!model.getBurstDerived()) {
+            quota.put("burst", formatNumber(model.getQuotaBurst()));
+        }
+        entry.put("quota", quota);
+        if (model.getReserveSlots() > 0 || model.getReserveReplicas() > 0) {
+            Map<String, Object> reserve = new LinkedHashMap<>();
+            reserve.put("slots", formatNumber(model.getReserveSlots()));
+            reserve.put("replicas", model.getReserveReplicas());
+            entry.put("reserve", reserve);
+        }
+        entry.put("standby_replicas", model.hasStandbyReplicas() ? (Object) model.getStandbyReplicas() : "auto");
+        if (model.hasMaxReplicas()) {
+            entry.put("max_replicas", model.getMaxReplicas());
+        }
+        return entry;
+    }
+
+    public static List<String> listDigests(ModelPolicy model) {
+        return model.getApprovedList().stream().map(ApprovedArtifact::getDigest).toList();
+    }
+
+    /** Returns a number that prints without a fraction if it has none. */
+    public static Number formatNumber(double value) {
+        if (value == Math.rint(value)) {
+            return (long) value;
+        }
+        return value;
+    }
+}

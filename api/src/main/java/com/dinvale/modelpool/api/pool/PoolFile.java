@@ -1,0 +1,141 @@
+package com.dinvale.modelpool.api.pool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
+import org.snakeyaml.engine.v2.schema.CoreSchema;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A pool file, in YAML or JSON. Parsing throws {@link InvalidInputException} with the field, the value and the limit.
+ *
+ * @param revision the revision that the file was read at
+ * @param models after parsing, they lack what only the store knows: artifact sizes, manifest hashes and derived memory
+ */
+public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
+    public static final int MAX_BYTES = 16 << 20;
+    public static final int MAX_MODELS = 20_000;
+
+    /** Reads JSON if the name ends in {@code .json}, and otherwise YAML. {@code -} is standard input. */
+    public static PoolFile readFile(Path file) {
+        try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+            byte[] content = input.readNBytes(MAX_BYTES + 1);
+            if (content.length > MAX_BYTES) {
+                throw new InvalidInputException("the pool file exceeds the limit of " + MAX_BYTES + " bytes");
+            }
+            return file.toString().toLowerCase(Locale.ROOT).endsWith(".json") ? parseJson(content) : parseYaml(content);
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read pool file " + file + ": " + e, e);
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    public static PoolFile parseJson(byte[] content) {
+        try {
+            return parseTree(JsonMapper.shared()
+                    .readerFor(Object.class)
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .readValue(content));
+        } catch (JacksonException e) {
+            TokenStreamLocation location = e.getLocation();
+            throw new InvalidInputException(
+                    "invalid JSON"
+                            + (location == null
+                                    ? ""
+                                    : " in line " + location.getLineNr() + ", column " + location.getColumnNr())
+                            + ": " + e.getOriginalMessage(),
+                    e);
+        }
+    }
+
+    public static PoolFile parseYaml(byte[] content) {
+        LoadSettings settings = LoadSettings.builder()
+                .setLabel("the pool file")
+                .setSchema(new CoreSchema())
+                .setCodePointLimit(MAX_BYTES)
+                .setMaxAliasesForCollections(4 * MAX_MODELS)
+                .build();
+        Object tree;
+        try {
+            tree = new Load(settings).loadFromInputStream(new ByteArrayInputStream(content));
+        } catch (RuntimeException e) {
+            // The library also reports bad input with general exceptions, such as NumberFormatException.
+            throw new InvalidInputException(
+                    "invalid YAML: " + String.valueOf(e.getMessage()).strip(), e);
+        } catch (StackOverflowError e) {
+            throw new InvalidInputException("invalid YAML: collections are nested too deeply", e);
+        }
+        return parseTree(tree);
+    }
+
+    public static PoolFile parseYaml(String text) {
+        return parseYaml(text.getBytes(UTF_8));
+    }
+
+    private static PoolFile parseTree(@Nullable Object tree) {
+        Fields fields = new Fields("", tree, List.of("revision", "models"));
+        List<ModelPolicy> models = new ArrayList<>();
+        Set<String> names = new HashSet<>();
+        for (Object entry : fields.getList("models", MAX_MODELS)) {
+            ModelPolicy model = ModelSchema.parseModel(models.size(), entry);
+            if (!names.add(model.getName())) {
+                throw new InvalidInputException(
+                        "models[" + models.size() + "].name is '" + model.getName() + "', which an earlier model has");
+            }
+            models.add(model);
+        }
+        return new PoolFile(
+                fields.hasKey("revision")
+                        ? OptionalLong.of(fields.getWholeNumber("revision", 0, Long.MAX_VALUE))
+                        : OptionalLong.empty(),
+                List.copyOf(models));
+    }
+
+    /** Returns the file as maps, lists and scalars. */
+    public Map<String, Object> formatTree() {
+        Map<String, Object> tree = new LinkedHashMap<>();
+        revision.ifPresent(value -> tree.put("revision", value));
+        tree.put("models", models.stream().map(ModelSchema::formatModel).toList());
+        return tree;
+    }
+
+    public String formatJson() {
+        return JsonMapper.shared().writeValueAsString(formatTree());
+    }
+
+    public String formatYaml() {
+        return new Dump(DumpSettings.builder()
+                        .setSchema(new CoreSchema())
+                        .setDefaultFlowStyle(FlowStyle.BLOCK)
+                        .setIndicatorIndent(2)
+                        .setIndentWithIndicator(true)
+                        .setSplitLines(false)
+                        .setDereferenceAliases(true)
+                        .build())
+                .dumpToString(formatTree());
+    }
+}

@@ -1,0 +1,136 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Revocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * A request to replace the pool.
+ *
+ * @param models as parsed from a pool file
+ * @param expectedRevision from {@code If-Match}
+ * @param prune allows models to be dropped
+ * @param reapprove allows revoked digests to return
+ */
+public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
+    /** ONNX Runtime holds the file and its own copy of the weights while it loads, besides its arenas. */
+    private static final long ONNX_OVERHEAD_BYTES = 256L << 20;
+
+    /** The pool is not at the expected revision. */
+    public static final class StaleRevisionException extends ChangeRefusedException {
+        StaleRevisionException(String message) {
+            super(message);
+        }
+    }
+
+    /** Makes the checks that protect the pool from a stale file. They need neither the store nor the workers. */
+    public void checkPreconditions(PolicySnapshot current, List<Revocation> revocations) {
+        if (expectedRevision.isPresent() && expectedRevision.getAsLong() != current.getRevision()) {
+            throw new StaleRevisionException(
+                    "revision is " + expectedRevision.getAsLong() + ", but the pool is at revision "
+                            + current.getRevision() + "; get the pool again and repeat the edit");
+        }
+        if (!prune) {
+            checkDroppedModels(current);
+        }
+        if (!reapprove) {
+            checkRevocations(current, revocations);
+        }
+    }
+
+    private void checkDroppedModels(PolicySnapshot current) {
+        Set<String> dropped = new LinkedHashSet<>();
+        current.getPolicy().getModelsList().forEach(model -> dropped.add(model.getName()));
+        models.forEach(model -> dropped.remove(model.getName()));
+        if (!dropped.isEmpty()) {
+            throw new ChangeRefusedException("models lacks " + dropped.size() + " of the pool's models ("
+                    + String.join(", ", dropped.stream().limit(10).toList()) + (dropped.size() > 10 ? ", ..." : "")
+                    + "); dropping a model needs prune");
+        }
+    }
+
+    /** A digest counts as revoked for the models that lost it, and for all models once none approves it. */
+    private void checkRevocations(PolicySnapshot current, List<Revocation> revocations) {
+        Map<String, List<Revocation>> revocationsByDigest = new HashMap<>();
+        revocations.forEach(revocation -> revocationsByDigest
+                .computeIfAbsent(revocation.getDigest(), _ -> new ArrayList<>())
+                .add(revocation));
+        Set<String> approved = indexArtifacts(current.getPolicy()).keySet();
+        for (ModelPolicy model : models) {
+            for (String digest : ModelSchema.listDigests(model)) {
+                for (Revocation revocation : revocationsByDigest.getOrDefault(digest, List.of())) {
+                    if (current.findApproval(model.getName(), digest) == null
+                            && (revocation.getModel().equals(model.getName()) || !approved.contains(digest))) {
+                        throw new ChangeRefusedException("models[" + model.getName() + "].approved_digests has "
+                                + digest + ", which revision " + revocation.getRevision() + " revoked for "
+                                + revocation.getModel() + "; approving it again needs reapprove");
+                    }
+                }
+            }
+        }
+    }
+
+    /** Returns the artifacts that {@code policy} approves, by digest. */
+    public static Map<String, ApprovedArtifact> indexArtifacts(Policy policy) {
+        Map<String, ApprovedArtifact> artifacts = new HashMap<>();
+        policy.getModelsList()
+                .forEach(model ->
+                        model.getApprovedList().forEach(artifact -> artifacts.put(artifact.getDigest(), artifact)));
+        return artifacts;
+    }
+
+    /** Returns the digests that must be looked up in the store. */
+    public List<String> selectNewDigests(Set<String> knownDigests) {
+        Set<String> seen = new HashSet<>(knownDigests);
+        return models.stream()
+                .flatMap(model -> ModelSchema.listDigests(model).stream())
+                .filter(seen::add)
+                .toList();
+    }
+
+    /** Completes the models from {@code artifacts}, which holds those that are already approved or in the store. */
+    public List<ModelPolicy> resolveModels(PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
+        return models.stream()
+                .map(model -> resolveModel(model, current, artifacts))
+                .toList();
+    }
+
+    private static ModelPolicy resolveModel(
+            ModelPolicy model, PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
+        ModelPolicy.Builder resolved = model.toBuilder().clearApproved().clearPreviousDigest();
+        List<String> digests = ModelSchema.listDigests(model);
+        long largestBytes = 1;
+        for (String digest : digests) {
+            ApprovedArtifact artifact = artifacts.get(digest);
+            if (artifact == null) {
+                throw new ChangeRefusedException("models[" + model.getName() + "].approved_digests has " + digest
+                        + ", which is not in the store; upload it with 'modelpool push'");
+            }
+            resolved.addApproved(artifact);
+            largestBytes = Math.max(largestBytes, artifact.getSizeBytes());
+        }
+        if (model.getMemoryDerived()) {
+            resolved.setMemoryBytes(
+                    model.getRuntime().equals("onnx") ? 2 * largestBytes + ONNX_OVERHEAD_BYTES : largestBytes);
+        }
+        ModelPolicy before = current.findModel(model.getName());
+        if (before != null) {
+            String previous = before.getActiveDigest().equals(model.getActiveDigest())
+                    ? before.getPreviousDigest()
+                    : before.getActiveDigest();
+            resolved.setPreviousDigest(digests.contains(previous) ? previous : "");
+        }
+        return resolved.build();
+    }
+}

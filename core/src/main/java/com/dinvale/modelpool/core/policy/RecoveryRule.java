@@ -1,0 +1,112 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.proto.ControllerMember;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Decides when a restarted controller may start its Raft server. It cannot know whether its disk is current, and Raft
+ * loses committed entries if a member with an old disk votes. So it starts in one of two ways:
+ *
+ * <ul>
+ *   <li>A majority runs: they commit a barrier without it, which proves that they hold every committed entry.
+ *   <li>Fewer run, and every member has answered: exactly a majority starts, newest logs first. A leader then needs the
+ *       vote of the newest log.
+ * </ul>
+ */
+public final class RecoveryRule {
+    private static final Comparator<MemberStatus> NEWEST_FIRST = Comparator.comparingLong(MemberStatus::getLastTerm)
+            .thenComparingLong(MemberStatus::getLastIndex)
+            .reversed()
+            .thenComparing(MemberStatus::getId);
+
+    private RecoveryRule() {}
+
+    /** What a waiting member does next. */
+    public enum Action {
+        START,
+        START_AFTER_BARRIER,
+        WAIT
+    }
+
+    /** An action, with its cause for the operator. */
+    public record Decision(Action action, String cause) {}
+
+    public static int getMajority(RaftGroupSpec group) {
+        return group.getMembersCount() / 2 + 1;
+    }
+
+    public static boolean holdsGroup(MemberStatus status, RaftGroupSpec group) {
+        return status.getGroup().getGroupId().equals(group.getGroupId());
+    }
+
+    /** Returns whether the member may have taken part in its group. */
+    public static boolean hasHistory(MemberStatus status) {
+        return status.getPhase() != MemberStatus.Phase.WAITING || status.getLastTerm() > 0;
+    }
+
+    /** {@code statuses} holds the answers to one poll by member id, that of {@code selfId} included. */
+    public static Decision decideStart(String selfId, RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        List<String> ids =
+                group.getMembersList().stream().map(ControllerMember::getId).toList();
+        if (!ids.contains(selfId)) {
+            return new Decision(
+                    Action.WAIT,
+                    selfId + " is not one of the members " + ids + "; add it with 'modelpool members add'");
+        }
+        int majority = getMajority(group);
+        List<MemberStatus> answers =
+                ids.stream().map(statuses::get).filter(Objects::nonNull).toList();
+        List<MemberStatus> holders = answers.stream()
+                .filter(status -> holdsGroup(status, group) && status.getPhase() != MemberStatus.Phase.DAMAGED)
+                .toList();
+        long runningCount = holders.stream()
+                .filter(status -> status.getPhase() == MemberStatus.Phase.RUNNING)
+                .count();
+        if (runningCount >= majority) {
+            return new Decision(
+                    Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
+        }
+        if (answers.size() < ids.size()) {
+            return new Decision(
+                    Action.WAIT,
+                    "no majority is running, and "
+                            + ids.stream()
+                                    .filter(id -> !statuses.containsKey(id))
+                                    .toList()
+                            + " may hold the only copy of an acknowledged change; start them, or see 'modelpool snapshot restore --force'");
+        }
+        List<String> lostIds = answers.stream()
+                .filter(status -> !holders.contains(status))
+                .map(MemberStatus::getId)
+                .toList();
+        if (!lostIds.isEmpty()
+                && holders.stream().noneMatch(RecoveryRule::hasHistory)
+                && answers.stream().noneMatch(status -> status.getPhase() == MemberStatus.Phase.DAMAGED)) {
+            return new Decision(Action.WAIT, "waiting for " + lostIds + " to join epoch " + group.getEpoch());
+        }
+        if (lostIds.size() >= majority) {
+            return new Decision(
+                    Action.WAIT,
+                    "a majority, " + lostIds + ", has lost its log, so an acknowledged change may be missing;"
+                            + " see 'modelpool snapshot restore --force'");
+        }
+        List<String> startingIds = Stream.concat(
+                        holders.stream()
+                                .filter(status -> status.getPhase() == MemberStatus.Phase.WAITING)
+                                .sorted(NEWEST_FIRST)
+                                .map(MemberStatus::getId),
+                        lostIds.stream())
+                .limit(majority - runningCount)
+                .toList();
+        return startingIds.contains(selfId)
+                ? new Decision(Action.START, "its log is among the newest")
+                : new Decision(
+                        Action.WAIT, "waiting for " + startingIds + ", whose logs are at least as new, to start");
+    }
+}

@@ -1,0 +1,134 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.AdminToken;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Revocation;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The controllers' state and its deterministic transitions. Immutable. */
+public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
+    /** Of states and commands. */
+    public static final int FORMAT_VERSION = 1;
+    /** The epoch is above this bit in terms, and in revisions after a forced restore. */
+    public static final int EPOCH_SHIFT = 40;
+
+    public static final int MAX_HISTORY_ENTRIES = 1000;
+    public static final int MAX_REVOCATIONS = 50_000;
+
+    public static ReplicatedState parseState(ControllerState message) {
+        checkFormat(message.getFormatVersion());
+        return new ReplicatedState(message, new PolicySnapshot(message.getPolicy()));
+    }
+
+    /** Creates the state of a new cluster, at revision 1 and without models. */
+    public static ControllerState createInitial(String clusterId, HistoryEntry entry) {
+        return ControllerState.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setPolicy(Policy.newBuilder().setClusterId(clusterId).setRevision(1))
+                .addHistory(entry.toBuilder().setRevision(1))
+                .build();
+    }
+
+    private static void checkFormat(int formatVersion) {
+        if (formatVersion != FORMAT_VERSION) {
+            throw new InvalidInputException("the controller data has format version " + formatVersion
+                    + "; this release reads version " + FORMAT_VERSION);
+        }
+    }
+
+    /** Returns whether {@code command}, as an entry of {@code entryTerm}, takes effect in this state. */
+    public boolean acceptsCommand(StateCommand command, long entryTerm) {
+        checkFormat(command.getFormatVersion());
+        return !message.hasSuccessor()
+                && (command.getTerm() == 0 || command.getTerm() == entryTerm)
+                && (!command.hasPolicyUpdate() || command.getPolicyUpdate().getBaseRevision() == policy.getRevision());
+    }
+
+    /** Returns the state after an accepted {@code command}. */
+    public ReplicatedState applyCommand(StateCommand command) {
+        ControllerState.Builder next = message.toBuilder()
+                .setFencedRevision(Math.max(message.getFencedRevision(), command.getFencedRevision()));
+        PolicySnapshot nextPolicy = policy;
+        if (command.hasPolicyUpdate()) {
+            nextPolicy = policy.applyUpdate(command.getPolicyUpdate());
+            recordPolicy(nextPolicy, next);
+        }
+        List<AdminToken> tokens = Stream.concat(
+                        message.getAdminTokensList().stream()
+                                .filter(token -> !command.getRemovedTokensList().contains(token.getName())),
+                        command.getAddedTokensList().stream())
+                .toList();
+        next.clearAdminTokens().addAllAdminTokens(tokens);
+        if (command.hasSuccessor()) {
+            next.setSuccessor(command.getSuccessor());
+        }
+        if (command.hasHistory()) {
+            recordHistory(command.getHistory(), next);
+        }
+        return new ReplicatedState(next.build(), nextPolicy);
+    }
+
+    /** Returns this state as the start of {@code epoch}: newer than any earlier revision, and not yet fenced. */
+    public ControllerState moveToEpoch(long epoch, HistoryEntry entry) {
+        long revision = epoch << EPOCH_SHIFT;
+        ControllerState.Builder next = message.toBuilder()
+                .clearSuccessor()
+                .setPolicy(policy.getPolicy().toBuilder().setRevision(revision))
+                .setLastRevokingRevision(revision);
+        recordHistory(entry, next);
+        return next.build();
+    }
+
+    private void recordPolicy(PolicySnapshot nextPolicy, ControllerState.Builder next) {
+        List<Revocation> added = new ArrayList<>();
+        for (ModelPolicy model : policy.getPolicy().getModelsList()) {
+            for (ApprovedArtifact artifact : model.getApprovedList()) {
+                if (nextPolicy.findApproval(model.getName(), artifact.getDigest()) == null) {
+                    added.add(Revocation.newBuilder()
+                            .setModel(model.getName())
+                            .setDigest(artifact.getDigest())
+                            .setRevision(nextPolicy.getRevision())
+                            .build());
+                }
+            }
+        }
+        List<Revocation> revocations = Stream.concat(
+                        message.getRevocationsList().stream()
+                                .filter(revocation ->
+                                        nextPolicy.findApproval(revocation.getModel(), revocation.getDigest()) == null),
+                        added.stream())
+                .toList();
+        next.setPolicy(nextPolicy.getPolicy())
+                .clearRevocations()
+                .addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
+        if (!added.isEmpty()
+                || !new HashSet<>(nextPolicy.getPolicy().getClientKeysList())
+                        .containsAll(policy.getPolicy().getClientKeysList())
+                || !nextPolicy
+                        .getPolicy()
+                        .getGatewaysList()
+                        .equals(policy.getPolicy().getGatewaysList())) {
+            next.setLastRevokingRevision(nextPolicy.getRevision());
+        }
+    }
+
+    private void recordHistory(HistoryEntry entry, ControllerState.Builder next) {
+        next.clearHistory()
+                .addAllHistory(selectNewest(message.getHistoryList(), MAX_HISTORY_ENTRIES - 1))
+                .addHistory(entry.toBuilder().setRevision(next.getPolicy().getRevision()));
+    }
+
+    private static <T> List<T> selectNewest(List<T> entries, int maxCount) {
+        return entries.subList(Math.max(0, entries.size() - maxCount), entries.size());
+    }
+}

@@ -1,0 +1,115 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import java.util.List;
+import java.util.function.DoubleFunction;
+import java.util.function.ToDoubleFunction;
+
+/** Refuses reserves that rise beyond the live workers. What does not rise passes, however few workers are left. */
+public final class ReserveCheck {
+    /** Absorbs the rounding of sums of fractional slots. */
+    private static final double TOLERANCE = 1e-6;
+
+    private final PolicySnapshot current;
+    private final List<ModelPolicy> models;
+    private final List<WorkerSpec> workers;
+
+    private ReserveCheck(PolicySnapshot current, List<ModelPolicy> models, List<WorkerSpec> workers) {
+        this.current = current;
+        this.models = models;
+        this.workers = workers;
+    }
+
+    /** The reserves do not fit the live workers. */
+    public static final class CapacityException extends ChangeRefusedException {
+        CapacityException(String message) {
+            super(message);
+        }
+    }
+
+    public static void checkReserves(PolicySnapshot current, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
+        ReserveCheck check = new ReserveCheck(current, models, liveWorkers);
+        models.forEach(check::checkModel);
+        DoubleFunction<Object> formatCount = value -> ModelSchema.formatNumber(Math.rint(value * 1000) / 1000);
+        check.checkTotal("reserve.slots", ReserveCheck::getReservedSlots, WorkerSpec::getSlotCount, formatCount);
+        check.checkTotal("reserve.replicas", ModelPolicy::getReserveReplicas, WorkerSpec::getMaxModels, formatCount);
+        check.checkTotal(
+                "reserve.replicas x memory",
+                model -> (double) model.getReserveReplicas() * model.getMemoryBytes(),
+                worker -> (double) worker.getMemoryBytes(),
+                bytes -> (long) bytes + " bytes");
+    }
+
+    /** Exclusive slots are whole ones. */
+    private static double getReservedSlots(ModelPolicy model) {
+        return model.getPriority() == Priority.CRITICAL ? Math.ceil(model.getReserveSlots()) : model.getReserveSlots();
+    }
+
+    private ModelPolicy getPrevious(ModelPolicy model) {
+        ModelPolicy previous = current.findModel(model.getName());
+        return previous == null ? ModelPolicy.getDefaultInstance() : previous;
+    }
+
+    /** A worker holds at most one replica of a model, and exclusive slots are on the workers of its pinned replicas. */
+    private void checkModel(ModelPolicy model) {
+        ModelPolicy previous = getPrevious(model);
+        boolean replicasRise = model.getReserveReplicas() > previous.getReserveReplicas()
+                || model.getMemoryBytes() > previous.getMemoryBytes();
+        boolean exclusiveSlotsRise = model.getPriority() == Priority.CRITICAL
+                && (previous.getPriority() != Priority.CRITICAL
+                        || getReservedSlots(model) > getReservedSlots(previous));
+        if (model.getReserveReplicas() == 0 || !(replicasRise || exclusiveSlotsRise)) {
+            return;
+        }
+        long workerCount = workers.stream()
+                .filter(worker -> worker.getMemoryBytes() >= model.getMemoryBytes())
+                .limit(model.getReserveReplicas())
+                .count();
+        String path = "models[" + model.getName() + "].reserve.";
+        if (replicasRise && workerCount < model.getReserveReplicas()) {
+            throw new CapacityException(path + "replicas is " + model.getReserveReplicas() + "; the limit is "
+                    + workerCount + ", the number of live workers (of " + workers.size()
+                    + ") with memory for a replica of " + ByteSizes.formatSize(model.getMemoryBytes()));
+        }
+        if (exclusiveSlotsRise) {
+            long slotCount = -workers.stream()
+                    .filter(worker -> worker.getMemoryBytes() >= model.getMemoryBytes())
+                    .mapToLong(worker -> -worker.getSlotCount())
+                    .sorted()
+                    .limit(model.getReserveReplicas())
+                    .sum();
+            if (getReservedSlots(model) > slotCount) {
+                throw new CapacityException(path + "slots is " + ModelSchema.formatNumber(model.getReserveSlots())
+                        + "; the limit is " + slotCount + ", the slots of the " + workerCount
+                        + " largest live workers, one for each of reserve.replicas");
+            }
+        }
+    }
+
+    private void checkTotal(
+            String field,
+            ToDoubleFunction<ModelPolicy> demand,
+            ToDoubleFunction<WorkerSpec> supply,
+            DoubleFunction<Object> format) {
+        double required = models.stream().mapToDouble(demand).sum();
+        double available = workers.stream().mapToDouble(supply).sum();
+        double before =
+                current.getPolicy().getModelsList().stream().mapToDouble(demand).sum();
+        if (required > Math.max(available, before) + TOLERANCE) {
+            ModelPolicy raised = models.stream()
+                    .filter(model -> demand.applyAsDouble(model) > demand.applyAsDouble(getPrevious(model)))
+                    .findFirst()
+                    .orElseThrow();
+            throw new CapacityException(
+                    "models[" + raised.getName() + "]." + field + " is " + format.apply(demand.applyAsDouble(raised))
+                            + ", and the total of all models rises to " + format.apply(required) + "; the limit is "
+                            + format.apply(available)
+                            + " on the " + workers.size() + " live workers");
+        }
+    }
+}
