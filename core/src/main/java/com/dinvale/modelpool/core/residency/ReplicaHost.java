@@ -1,0 +1,40 @@
+package com.dinvale.modelpool.core.residency;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+
+/** Fetches artifacts and runs model processes for a {@link WorkerCore}. Events never run during a call to the host. */
+public interface ReplicaHost<P> {
+    /** Starts fetching {@code artifact}. */
+    Instance<P> createInstance(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events);
+
+    /** One replica's artifact and process. */
+    interface Instance<P> extends ReplicaExecutor<P> {
+        /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */
+        void startProcess();
+
+        /** Cancels the fetch and kills the process. {@link Events#onExited} follows, also if none was started. */
+        void stopProcess();
+
+        /** The model's policy has changed. */
+        default void updateModel(ModelPolicy model) {}
+    }
+
+    /** The progress of an {@link Instance}. After {@code stopProcess}, only {@link #onExited} has an effect. */
+    interface Events {
+        /** The verified artifact has been handed to the process. */
+        void onLoading();
+
+        void onReady(ModelSignature signature, long warmUpNanos);
+
+        /** The receiver calls {@code stopProcess}. */
+        void onFailed(ReplicaFailure.Kind kind, String message);
+
+        /** The process has exited after {@code stopProcess}, so its memory is free. */
+        void onExited();
+    }
+}

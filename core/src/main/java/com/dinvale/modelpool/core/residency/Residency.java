@@ -1,0 +1,355 @@
+package com.dinvale.modelpool.core.residency;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.DesiredReplica;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.slots.SlotReplica;
+import com.dinvale.modelpool.core.slots.SlotScheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one worker, within its limits on memory, models and slots.
+ *
+ * <pre>
+ * FETCHING -> LOADING   memory is reserved, and the verified artifact is handed to the process
+ * LOADING  -> READY     the process has loaded and warmed up
+ * any      -> DRAINING  evicted or revoked; the process is stopped when it has no attempt left
+ * DRAINING -> READY     assigned again before its process was stopped
+ * DRAINING -> gone      the process has exited
+ * any      -> gone      failed; its memory stays reserved until the process has exited
+ * </pre>
+ */
+final class Residency<P> {
+    /** Receives the consequences of a change. */
+    interface Listener {
+        void onFailure(ReplicaFailure failure);
+
+        /** A replica has changed by itself. After a call to {@link Residency}, its caller publishes instead. */
+        void onChanged();
+    }
+
+    private record ReplicaKey(String model, String digest) {}
+
+    private final WorkerSpec spec;
+    private final Scheduler scheduler;
+    private final SlotScheduler<P> slots;
+    private final ReplicaHost<P> host;
+    private final Listener listener;
+    private final Map<ReplicaKey, Replica> replicas = new LinkedHashMap<>();
+    private long reservedBytes;
+    private int processCount;
+    private boolean terminating;
+
+    Residency(WorkerSpec spec, Scheduler scheduler, SlotScheduler<P> slots, ReplicaHost<P> host, Listener listener) {
+        this.spec = spec;
+        this.scheduler = scheduler;
+        this.slots = slots;
+        this.host = host;
+        this.listener = listener;
+    }
+
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    boolean isEmpty() {
+        return replicas.isEmpty() && processCount == 0;
+    }
+
+    boolean isTerminating() {
+        return terminating;
+    }
+
+    /** Rejects every later load. */
+    void startTermination() {
+        terminating = true;
+    }
+
+    void drainAll() {
+        replicas.values().forEach(Replica::drain);
+    }
+
+    List<ReplicaStatus> listReplicas(boolean withSignatures) {
+        return replicas.values().stream()
+                .map(replica -> replica.createStatus(withSignatures))
+                .toList();
+    }
+
+    /** Returns whether a service time has moved by a quarter since it was last listed. */
+    boolean refreshServiceTimes() {
+        boolean changed = false;
+        for (Replica replica : replicas.values()) {
+            long measuredNanos = replica.slotReplica.getServiceNanos();
+            if (Math.abs(measuredNanos - replica.listedServiceNanos) > replica.listedServiceNanos / 4 + 500_000) {
+                replica.listedServiceNanos = measuredNanos;
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
+    void applyPolicy(PolicySnapshot policy) {
+        for (Replica replica : replicas.values()) {
+            ModelPolicy model = policy.findModel(replica.key.model());
+            if (model == null || policy.findApproval(model.getName(), replica.key.digest()) == null) {
+                replica.drain();
+                slots.refuseQueued(replica.slotReplica, Refused.Cause.NOT_APPROVED);
+            } else if (!model.getRuntime().equals(replica.runtime)) {
+                replica.drain();
+            } else {
+                slots.setPriority(replica.slotReplica, model.getPriority());
+                replica.instance.updateModel(model);
+            }
+        }
+    }
+
+    void applyAssignment(Assignment assignment, PolicySnapshot policy) {
+        for (Eviction eviction : assignment.getEvictionsList()) {
+            Replica replica = replicas.get(new ReplicaKey(eviction.getModel(), eviction.getDigest()));
+            if (replica != null
+                    && (replica.replicaClass != ReplicaClass.PINNED
+                            || eviction.getCause() != Eviction.Cause.DISPLACED)) {
+                replica.drain();
+            }
+        }
+        // Reserves that shrink come first, because the others may need their slots; then pinned replicas.
+        assignment.getReplicasList().stream()
+                .sorted(Comparator.comparing((DesiredReplica desired) -> getAddedSlots(desired) >= 0)
+                        .thenComparingInt(desired -> -desired.getReplicaClassValue()))
+                .toList()
+                .forEach(desired -> applyDesired(desired, policy));
+    }
+
+    private @Nullable Replica findReplica(DesiredReplica desired) {
+        return replicas.get(new ReplicaKey(desired.getModel(), desired.getDigest()));
+    }
+
+    private double getAddedSlots(DesiredReplica desired) {
+        Replica replica = findReplica(desired);
+        return desired.getExclusiveSlots()
+                + desired.getReservedShare()
+                - (replica == null
+                        ? 0
+                        : replica.slotReplica.getExclusiveSlotCount() + replica.slotReplica.getReservedShare());
+    }
+
+    private void applyDesired(DesiredReplica desired, PolicySnapshot policy) {
+        ModelPolicy model = policy.findModel(desired.getModel());
+        ApprovedArtifact artifact = policy.findApproval(desired.getModel(), desired.getDigest());
+        Replica replica = findReplica(desired);
+        if (model == null || artifact == null) {
+            rejectReplica(desired, "policy revision " + policy.getRevision() + " does not approve the digest");
+            return;
+        }
+        String violation = findReserveViolation(desired, model);
+        if (replica == null || replica.state == ReplicaState.DRAINING) {
+            boolean resumable = replica != null && !replica.stopped && replica.loadNanos > 0;
+            long memoryBytes = replica != null && resumable ? replica.memoryBytes : model.getMemoryBytes();
+            violation = violation != null ? violation : findCapacityViolation(memoryBytes);
+            if (violation != null) {
+                rejectReplica(desired, violation);
+                return;
+            }
+            if (replica != null && resumable && replica.runtime.equals(model.getRuntime())) {
+                replica.startServing(replica.slotReplica.getServiceNanos());
+            } else {
+                if (replica != null) {
+                    replica.stop("the replica was loaded again");
+                }
+                replica = new Replica(model, artifact, desired.getReplicaClass());
+                replicas.put(replica.key, replica);
+            }
+        } else if (violation != null) {
+            // The replica keeps serving with its previous class and reserve, which the next report shows.
+            return;
+        }
+        replica.replicaClass = desired.getReplicaClass();
+        slots.setReserve(replica.slotReplica, desired.getExclusiveSlots(), desired.getReservedShare());
+    }
+
+    private @Nullable String findReserveViolation(DesiredReplica desired, ModelPolicy model) {
+        if (desired.getExclusiveSlots() < 0
+                || !(desired.getReservedShare() >= 0)
+                || desired.getReplicaClass() == ReplicaClass.UNRECOGNIZED) {
+            return "exclusive_slots " + desired.getExclusiveSlots() + ", reserved_share " + desired.getReservedShare()
+                    + " or replica_class " + desired.getReplicaClassValue() + " is out of range";
+        }
+        if (desired.getExclusiveSlots() > 0 && model.getPriority() != Priority.CRITICAL) {
+            return "exclusive_slots is " + desired.getExclusiveSlots() + ", but the model is not critical";
+        }
+        if (!slots.canReserve(getAddedSlots(desired))) {
+            return "the reserve needs " + getAddedSlots(desired) + " slots, but " + slots.getUnreservedSlots() + " of "
+                    + spec.getSlotCount() + " are unreserved";
+        }
+        return null;
+    }
+
+    private @Nullable String findCapacityViolation(long memoryBytes) {
+        List<Replica> remaining = replicas.values().stream()
+                .filter(replica -> replica.state != ReplicaState.DRAINING)
+                .toList();
+        long freeBytes = spec.getMemoryBytes()
+                - remaining.stream().mapToLong(replica -> replica.memoryBytes).sum();
+        if (terminating) {
+            return "the worker is terminating";
+        }
+        if (remaining.size() >= spec.getMaxModels()) {
+            return "the worker already holds its limit of " + spec.getMaxModels() + " models";
+        }
+        if (memoryBytes > freeBytes) {
+            return "the replica needs " + memoryBytes + " bytes, but " + freeBytes + " of " + spec.getMemoryBytes()
+                    + " are free";
+        }
+        return null;
+    }
+
+    private void rejectReplica(DesiredReplica desired, String message) {
+        reportFailure(new ReplicaKey(desired.getModel(), desired.getDigest()), ReplicaFailure.Kind.REJECTED, message);
+    }
+
+    private void reportFailure(ReplicaKey key, ReplicaFailure.Kind kind, String message) {
+        listener.onFailure(ReplicaFailure.newBuilder()
+                .setModel(key.model())
+                .setDigest(key.digest())
+                .setKind(kind)
+                .setMessage(message)
+                .build());
+    }
+
+    /** Starts the processes for which exited ones have left enough memory; exclusive reserves first, then by class. */
+    void startProcesses() {
+        List<Replica> waiting = new ArrayList<>(replicas.values());
+        waiting.removeIf(replica -> replica.started || replica.state == ReplicaState.DRAINING);
+        waiting.sort(Comparator.comparingInt((Replica replica) -> -replica.slotReplica.getExclusiveSlotCount())
+                .thenComparingInt(replica -> -replica.replicaClass.getNumber()));
+        for (Replica replica : waiting) {
+            if (processCount >= spec.getMaxModels() || reservedBytes + replica.memoryBytes > spec.getMemoryBytes()) {
+                return;
+            }
+            replica.started = true;
+            processCount++;
+            reservedBytes += replica.memoryBytes;
+            replica.instance.startProcess();
+        }
+    }
+
+    private final class Replica implements ReplicaHost.Events {
+        final ReplicaKey key;
+        final String runtime;
+        final long memoryBytes;
+        final long createdNanos = scheduler.getNanos();
+        final ReplicaHost.Instance<P> instance;
+        final SlotReplica<P> slotReplica;
+        ReplicaClass replicaClass;
+        ReplicaState state = ReplicaState.FETCHING;
+        ModelSignature signature = ModelSignature.getDefaultInstance();
+        long loadNanos;
+        long listedServiceNanos;
+        boolean started;
+        boolean stopped;
+
+        Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass) {
+            key = new ReplicaKey(model.getName(), artifact.getDigest());
+            runtime = model.getRuntime();
+            memoryBytes = model.getMemoryBytes();
+            this.replicaClass = replicaClass;
+            instance = host.createInstance(model, artifact, replicaClass, this);
+            slotReplica = slots.addReplica(
+                    key.model(), key.digest(), model.getPriority(), instance, () -> stop("the replica was evicted"));
+        }
+
+        ReplicaStatus createStatus(boolean withSignature) {
+            ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
+                    .setModel(key.model())
+                    .setDigest(key.digest())
+                    .setState(state)
+                    .setReplicaClass(replicaClass)
+                    .setExclusiveSlots(slotReplica.getExclusiveSlotCount())
+                    .setReservedShare(slotReplica.getReservedShare())
+                    .setMemoryBytes(memoryBytes)
+                    .setLoadNanos(loadNanos)
+                    .setServiceNanos(listedServiceNanos);
+            return (withSignature && loadNanos > 0 ? status.setSignature(signature) : status).build();
+        }
+
+        void startServing(long serviceNanos) {
+            state = ReplicaState.READY;
+            listedServiceNanos = serviceNanos;
+            slots.startServing(slotReplica, serviceNanos);
+        }
+
+        void drain() {
+            if (state != ReplicaState.DRAINING) {
+                state = ReplicaState.DRAINING;
+                slots.drainReplica(slotReplica);
+            }
+        }
+
+        void stop(String errorMessage) {
+            if (!stopped) {
+                stopped = true;
+                instance.stopProcess();
+                slots.removeReplica(slotReplica, errorMessage);
+            }
+        }
+
+        @Override
+        public void onLoading() {
+            if (state == ReplicaState.FETCHING) {
+                state = ReplicaState.LOADING;
+                listener.onChanged();
+            }
+        }
+
+        @Override
+        public void onReady(ModelSignature loadedSignature, long warmUpNanos) {
+            if (state == ReplicaState.FETCHING || state == ReplicaState.LOADING) {
+                signature = loadedSignature;
+                loadNanos = Math.max(1, scheduler.getNanos() - createdNanos);
+                startServing(warmUpNanos);
+                listener.onChanged();
+            }
+        }
+
+        @Override
+        public void onFailed(ReplicaFailure.Kind kind, String message) {
+            if (!stopped) {
+                if (state != ReplicaState.DRAINING) {
+                    reportFailure(key, kind, message);
+                }
+                replicas.remove(key, this);
+                state = ReplicaState.DRAINING;
+                stop(message);
+                listener.onChanged();
+            }
+        }
+
+        @Override
+        public void onExited() {
+            replicas.remove(key, this);
+            if (started) {
+                started = false;
+                processCount--;
+                reservedBytes -= memoryBytes;
+            }
+            listener.onChanged();
+        }
+    }
+}

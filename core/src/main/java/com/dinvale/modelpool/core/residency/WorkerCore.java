@@ -1,0 +1,183 @@
+package com.dinvale.modelpool.core.residency;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.SlotScheduler;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** A whole worker without I/O: its policy, replicas, slots and dispatch endpoint. */
+public final class WorkerCore<P> {
+    private static final int MAX_UNREPORTED_FAILURES = 256;
+    private static final long SERVICE_REFRESH_NANOS = 2_000_000_000;
+
+    /** The worker's link to the leader. */
+    public interface LeaderOutput {
+        /** Returns false if there is no leader. The link adds the policy revision. */
+        boolean sendReport(WorkerReport report);
+
+        /** A newer policy has been applied, so the leader should learn its revision. */
+        default void onPolicyApplied() {}
+
+        /** Receives each failure once, whether or not it can be reported. */
+        default void onFailure(ReplicaFailure failure) {}
+    }
+
+    private final String workerId;
+    private final WorkerSpec spec;
+    private final LeaderOutput leader;
+    private final SlotScheduler<P> slots;
+    private final DispatchEndpoint<P> endpoint;
+    private final Residency<P> residency;
+    private final Queue<ReplicaFailure> unreportedFailures = new ArrayDeque<>();
+    private PolicySnapshot policy = PolicySnapshot.NONE;
+    private WorkerReport lastReport = WorkerReport.getDefaultInstance();
+    private long assignmentTerm;
+    private long assignmentSequence;
+
+    public WorkerCore(
+            String workerId,
+            WorkerSpec spec,
+            Scheduler scheduler,
+            ReplicaHost<P> host,
+            Payloads<P> payloads,
+            LeaderOutput leader) {
+        this.workerId = workerId;
+        this.spec = spec;
+        this.leader = leader;
+        slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyUpdate);
+        residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
+            @Override
+            public void onFailure(ReplicaFailure failure) {
+                if (unreportedFailures.size() == MAX_UNREPORTED_FAILURES) {
+                    unreportedFailures.remove();
+                }
+                unreportedFailures.add(failure);
+                leader.onFailure(failure);
+            }
+
+            @Override
+            public void onChanged() {
+                publishChanges();
+            }
+        });
+        publishTable();
+        scheduler.scheduleRepeating(SERVICE_REFRESH_NANOS, () -> {
+            if (residency.refreshServiceTimes()) {
+                publishChanges();
+            }
+        });
+    }
+
+    public PolicySnapshot getPolicy() {
+        return policy;
+    }
+
+    public DispatchEndpoint<P> getEndpoint() {
+        return endpoint;
+    }
+
+    public SlotScheduler<P> getSlots() {
+        return slots;
+    }
+
+    public List<ReplicaStatus> listReplicas() {
+        return residency.listReplicas(false);
+    }
+
+    /** Returns the memory of the model processes that have been started and have not exited. */
+    public long getReservedBytes() {
+        return residency.getReservedBytes();
+    }
+
+    /** Returns whether there is no replica and no model process. */
+    public boolean isEmpty() {
+        return residency.isEmpty();
+    }
+
+    /** Applies an update from the leader or a gateway, unless it is older, and drops the digests that it revokes. */
+    public void applyPolicyUpdate(PolicyUpdate update) {
+        PolicySnapshot next = policy.applyUpdate(update);
+        if (next.getRevision() != policy.getRevision()) {
+            policy = next;
+            residency.applyPolicy(policy);
+            publishChanges();
+            leader.onPolicyApplied();
+        }
+    }
+
+    public void applyAssignment(Assignment assignment) {
+        if (assignment.getTerm() > assignmentTerm
+                || (assignment.getTerm() == assignmentTerm && assignment.getSequence() > assignmentSequence)) {
+            assignmentTerm = assignment.getTerm();
+            assignmentSequence = assignment.getSequence();
+            residency.applyAssignment(assignment, policy);
+            publishChanges();
+        }
+    }
+
+    /** Sends the whole state to a leader whose session has just begun. */
+    public void onLeaderWelcome() {
+        sendReport(createReport());
+    }
+
+    /** Asks the leader to move the replicas elsewhere, and rejects further loads. */
+    public void startTermination() {
+        residency.startTermination();
+        publishChanges();
+    }
+
+    /** Drains every replica without waiting for a replacement. */
+    public void drainReplicas() {
+        residency.drainAll();
+        publishChanges();
+    }
+
+    private void publishChanges() {
+        publishTable();
+        WorkerReport report = createReport();
+        if (!unreportedFailures.isEmpty() || !report.equals(lastReport)) {
+            sendReport(report);
+        }
+        slots.applyChanges();
+        residency.startProcesses();
+    }
+
+    private void publishTable() {
+        endpoint.publishTable(ReplicaTable.newBuilder()
+                .setWorkerId(workerId)
+                .setClusterId(policy.getPolicy().getClusterId())
+                .setPolicyRevision(policy.getRevision())
+                .setSlotCount(spec.getSlotCount())
+                .addAllReplicas(residency.listReplicas(true))
+                .build());
+    }
+
+    private WorkerReport createReport() {
+        return WorkerReport.newBuilder()
+                .setAssignmentTerm(assignmentTerm)
+                .setAssignmentSequence(assignmentSequence)
+                .addAllReplicas(listReplicas())
+                .setTerminating(residency.isTerminating())
+                .build();
+    }
+
+    private void sendReport(WorkerReport report) {
+        lastReport = report;
+        if (leader.sendReport(
+                report.toBuilder().addAllFailures(unreportedFailures).build())) {
+            unreportedFailures.clear();
+        }
+    }
+}

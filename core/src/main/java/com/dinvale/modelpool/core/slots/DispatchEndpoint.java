@@ -1,0 +1,250 @@
+package com.dinvale.modelpool.core.slots;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.ProbeReply;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.api.proto.Started;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The worker's end of the dispatch protocol. It runs only digests that the worker's own policy approves. */
+public final class DispatchEndpoint<P> {
+    private final Scheduler scheduler;
+    private final SlotScheduler<P> slots;
+    private final Payloads<P> payloads;
+    private final Supplier<PolicySnapshot> policy;
+    private final Consumer<PolicyUpdate> policyRelay;
+    private final List<Session> sessions = new ArrayList<>();
+    private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
+    private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
+    private ReplicaTable table = ReplicaTable.getDefaultInstance();
+    private long totalServiceNanos;
+    private long totalQueueNanos;
+
+    /** {@code policyRelay} receives the policy updates that gateways relay. */
+    public DispatchEndpoint(
+            Scheduler scheduler,
+            SlotScheduler<P> slots,
+            Payloads<P> payloads,
+            Supplier<PolicySnapshot> policy,
+            Consumer<PolicyUpdate> policyRelay) {
+        this.scheduler = scheduler;
+        this.slots = slots;
+        this.payloads = payloads;
+        this.policy = policy;
+        this.policyRelay = policyRelay;
+    }
+
+    private static <E extends Enum<E>> Map<E, AtomicLong> createCounters(Class<E> type) {
+        Map<E, AtomicLong> counters = new EnumMap<>(type);
+        for (E constant : type.getEnumConstants()) {
+            counters.put(constant, new AtomicLong());
+        }
+        return counters;
+    }
+
+    private static <E> AtomicLong getCounter(Map<E, AtomicLong> counters, E key) {
+        return Objects.requireNonNull(counters.get(key));
+    }
+
+    public long getRefusalCount(Refused.Cause cause) {
+        return getCounter(refusalCounts, cause).get();
+    }
+
+    public long getCompletionCount(Completed.Status status) {
+        return getCounter(completionCounts, status).get();
+    }
+
+    public long getTotalServiceNanos() {
+        return totalServiceNanos;
+    }
+
+    public long getTotalQueueNanos() {
+        return totalQueueNanos;
+    }
+
+    public int getSessionCount() {
+        return sessions.size();
+    }
+
+    /** Sends {@code next} to every gateway, unless it equals the previous table. */
+    public void publishTable(ReplicaTable next) {
+        if (!next.equals(table)) {
+            table = next;
+            sessions.forEach(Session::sendTable);
+        }
+    }
+
+    /** Starts a session on a new link, and sends the replica table. */
+    public Session openSession(GatewayOutput<P> output) {
+        Session session = new Session(output);
+        sessions.add(session);
+        session.sendTable();
+        return session;
+    }
+
+    private boolean isApproved(Dispatch dispatch) {
+        return policy.get().findApproval(dispatch.getModel(), dispatch.getDigest()) != null;
+    }
+
+    /** One gateway's link. */
+    public final class Session {
+        private final GatewayOutput<P> output;
+        private final Map<Long, SessionAttempt> attempts = new LinkedHashMap<>();
+        private boolean closed;
+
+        private Session(GatewayOutput<P> output) {
+            this.output = output;
+        }
+
+        /** Takes ownership of {@code payload}, which is present exactly if the message is a dispatch. */
+        public void onMessage(GatewayMessage message, @Nullable P payload) {
+            switch (message.getBodyCase()) {
+                case DISPATCH -> onDispatch(message.getDispatch(), Objects.requireNonNull(payload, "payload"));
+                case CANCEL -> {
+                    SessionAttempt attempt = attempts.get(message.getCancel().getAttemptId());
+                    if (attempt != null) {
+                        slots.cancelAttempt(attempt);
+                    }
+                }
+                case PROBE -> onProbe(message.getProbe());
+                case POLICY_UPDATE -> policyRelay.accept(message.getPolicyUpdate());
+                default -> {}
+            }
+        }
+
+        /** The link has closed. Its queued attempts never start. */
+        public void close() {
+            closed = true;
+            sessions.remove(this);
+            List.copyOf(attempts.values()).forEach(slots::cancelAttempt);
+        }
+
+        private void onDispatch(Dispatch dispatch, P input) {
+            if (attempts.containsKey(dispatch.getAttemptId())) {
+                payloads.release(input);
+                throw new IllegalArgumentException("attempt_id " + dispatch.getAttemptId() + " is already in use");
+            }
+            boolean approved = isApproved(dispatch);
+            SlotReplica<P> replica = slots.findAcceptingReplica(dispatch.getModel(), dispatch.getDigest());
+            if (!approved || replica == null) {
+                payloads.release(input);
+                sendRefusal(dispatch, approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED, 0);
+                return;
+            }
+            SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
+            attempts.put(dispatch.getAttemptId(), attempt);
+            slots.submitAttempt(attempt);
+        }
+
+        private void onProbe(Probe probe) {
+            SlotReplica<P> replica = slots.findAcceptingReplica(probe.getModel(), probe.getDigest());
+            if (replica != null) {
+                replica.executor.probe(() -> sendProbeReply(probe, true));
+            } else {
+                sendProbeReply(probe, probe.getModel().isEmpty());
+            }
+        }
+
+        private void sendProbeReply(Probe probe, boolean healthy) {
+            sendMessage(
+                    WorkerMessage.newBuilder()
+                            .setProbeReply(ProbeReply.newBuilder()
+                                    .setProbeId(probe.getProbeId())
+                                    .setHealthy(healthy)),
+                    null);
+        }
+
+        private void sendRefusal(Dispatch dispatch, Refused.Cause cause, long freeInNanos) {
+            getCounter(refusalCounts, cause).incrementAndGet();
+            sendMessage(
+                    WorkerMessage.newBuilder()
+                            .setRefused(Refused.newBuilder()
+                                    .setAttemptId(dispatch.getAttemptId())
+                                    .setCause(cause)
+                                    .setFreeInNanos(freeInNanos)),
+                    null);
+        }
+
+        private void sendTable() {
+            sendMessage(WorkerMessage.newBuilder().setReplicaTable(table), null);
+        }
+
+        private void sendMessage(WorkerMessage.Builder message, @Nullable P payload) {
+            if (!closed) {
+                output.send(message.setClockNanos(scheduler.getNanos()).build(), payload);
+            } else if (payload != null) {
+                payloads.release(payload);
+            }
+        }
+
+        private final class SessionAttempt extends Attempt<P> {
+            SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
+                super(dispatch, replica, input, payloads.getByteCount(input), scheduler.getNanos());
+            }
+
+            @Override
+            void onStarted() {
+                if (dispatch.getMode() != DispatchMode.QUEUE) {
+                    sendMessage(
+                            WorkerMessage.newBuilder()
+                                    .setStarted(Started.newBuilder().setAttemptId(dispatch.getAttemptId())),
+                            null);
+                }
+            }
+
+            @Override
+            void refuse(Refused.Cause cause, long freeInNanos) {
+                attempts.remove(dispatch.getAttemptId());
+                payloads.release(input);
+                sendRefusal(dispatch, cause, freeInNanos);
+            }
+
+            @Override
+            void complete(Completed.Status status, String errorMessage, @Nullable P result) {
+                boolean pending = attempts.remove(dispatch.getAttemptId(), this);
+                if (!pending || !isApproved(dispatch)) {
+                    if (result != null) {
+                        payloads.release(result);
+                    }
+                    if (pending) {
+                        // The digest was revoked while the attempt ran, so its result never leaves the worker.
+                        sendRefusal(dispatch, Refused.Cause.NOT_APPROVED, 0);
+                    }
+                    return;
+                }
+                long serviceNanos = scheduler.getNanos() - startNanos;
+                getCounter(completionCounts, status).incrementAndGet();
+                totalServiceNanos += serviceNanos;
+                totalQueueNanos += startNanos - arrivalNanos;
+                sendMessage(
+                        WorkerMessage.newBuilder()
+                                .setCompleted(Completed.newBuilder()
+                                        .setAttemptId(dispatch.getAttemptId())
+                                        .setStatus(status)
+                                        .setErrorMessage(errorMessage)
+                                        .setServiceNanos(serviceNanos)
+                                        .setQueueNanos(startNanos - arrivalNanos)
+                                        .setQueueLength(slots.getQueueLength())),
+                        result);
+            }
+        }
+    }
+}
