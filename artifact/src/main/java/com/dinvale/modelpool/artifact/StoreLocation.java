@@ -1,0 +1,56 @@
+package com.dinvale.modelpool.artifact;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the artifacts are: {@code http(s)://HOST:PORT} for the bundled store, or {@code s3://BUCKET/PREFIX}.
+ *
+ * @param s3Endpoint null for Amazon S3
+ * @param s3CredentialsFile null for the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+ */
+public record StoreLocation(
+        URI url,
+        @Nullable URI s3Endpoint,
+        String s3Region,
+        @Nullable Path s3CredentialsFile) {
+    public static final String DEFAULT_REGION = "us-east-1";
+
+    public static StoreLocation parseLocation(String url) {
+        return parseLocation(url, null, DEFAULT_REGION, null);
+    }
+
+    public static StoreLocation parseLocation(
+            String url, @Nullable String s3Endpoint, String s3Region, @Nullable Path s3CredentialsFile) {
+        return new StoreLocation(
+                parseUrl(url, true),
+                s3Endpoint == null ? null : parseUrl(s3Endpoint, false),
+                s3Region,
+                s3CredentialsFile);
+    }
+
+    private static URI parseUrl(String text, boolean s3Allowed) {
+        String message = "store URL '" + text.replaceAll("//.*@", "//...@") + "' is not http(s)://HOST:PORT"
+                + (s3Allowed ? " or s3://BUCKET/PREFIX" : "");
+        try {
+            URI url = new URI(text.strip().replaceAll("/+$", ""));
+            String scheme = Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT);
+            boolean valid = scheme.equals("s3") ? s3Allowed : scheme.matches("https?") && "".equals(url.getPath());
+            if (!valid || url.getHost() == null || url.getUserInfo() != null || url.getQuery() != null) {
+                throw new InvalidInputException(message);
+            }
+            return new URI(scheme, url.getAuthority(), url.getPath(), null, null);
+        } catch (URISyntaxException e) {
+            throw new InvalidInputException(message, e);
+        }
+    }
+
+    public boolean isS3() {
+        return url.getScheme().equals("s3");
+    }
+}

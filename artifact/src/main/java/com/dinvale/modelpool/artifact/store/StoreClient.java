@@ -1,0 +1,202 @@
+package com.dinvale.modelpool.artifact.store;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.artifact.UploadSource;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The client of the bundled store. */
+public final class StoreClient implements ArtifactStore {
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BULK_REPLY_TIMEOUT = Duration.ofSeconds(60);
+    /** An upload may take {@link #BULK_REPLY_TIMEOUT} plus the time that it needs at this rate. */
+    private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
+
+    private final URI url;
+    private final Supplier<Optional<SSLContext>> tlsContexts;
+    private final @Nullable String token;
+    private @Nullable HttpClient http;
+
+    /** {@code tlsContexts} is called again after a TLS failure, so that rotated certificates take effect. */
+    public StoreClient(URI url, Supplier<Optional<SSLContext>> tlsContexts, @Nullable String token) {
+        this.url = url;
+        this.tlsContexts = tlsContexts;
+        this.token = token;
+    }
+
+    public static Optional<SSLContext> createNodeContext(Security security) {
+        TlsCredentials credentials = security.getCredentials();
+        if (credentials == null) {
+            return Optional.empty();
+        }
+        Path directory = credentials.getDirectory();
+        try {
+            return Optional.of(((JdkSslContext) SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .keyManager(
+                                    directory
+                                            .resolve(TlsCredentials.CERTIFICATE_FILE)
+                                            .toFile(),
+                                    directory.resolve(TlsCredentials.KEY_FILE).toFile())
+                            .trustManager(directory
+                                    .resolve(TlsCredentials.AUTHORITY_FILE)
+                                    .toFile())
+                            .build())
+                    .context());
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new OperationFailedException("cannot load TLS credentials from " + directory + ": " + e, e);
+        }
+    }
+
+    @Override
+    public ApprovedArtifact pushFile(Path file) {
+        UploadSource source = UploadSource.inspectFile(file);
+        ApprovedArtifact artifact = source.manifest().getArtifact();
+        HttpRequest.Builder request;
+        try {
+            request = createRequest("/" + artifact.getDigest()).PUT(BodyPublishers.ofFile(file));
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+        }
+        request.timeout(BULK_REPLY_TIMEOUT.plusSeconds(artifact.getSizeBytes() / MIN_UPLOAD_BYTES_PER_SECOND));
+        return ChunkManifest.decodeApproved(readBody(sendRequest(request)), artifact)
+                .getArtifact();
+    }
+
+    @Override
+    public Optional<ApprovedArtifact> findArtifact(String digest) {
+        HttpResponse<InputStream> response =
+                sendRequest(createRequest("/" + digest + "/retain").POST(BodyPublishers.noBody()), 404);
+        byte[] body = readBody(response);
+        return response.statusCode() == 404 ? Optional.empty() : Optional.of(new ChunkManifest(body).getArtifact());
+    }
+
+    @Override
+    public List<StoredArtifact> listArtifacts() {
+        byte[] body = readBody(sendRequest(createRequest("").timeout(BULK_REPLY_TIMEOUT)));
+        return List.of(JsonMapper.shared().readValue(body, StoredArtifact[].class));
+    }
+
+    @Override
+    public boolean deleteArtifact(String digest, Duration minimumIdleTime) {
+        HttpResponse<InputStream> response = sendRequest(
+                createRequest("/" + digest + "?min_idle_seconds=" + minimumIdleTime.toSeconds())
+                        .DELETE(),
+                409);
+        readBody(response);
+        return response.statusCode() == 200;
+    }
+
+    @Override
+    public ChunkManifest readManifest(String digest) {
+        return new ChunkManifest(readBody(sendRequest(createRequest("/" + digest + "/manifest"))));
+    }
+
+    @Override
+    public InputStream openContent(String digest) {
+        return sendRequest(createRequest("/" + digest)).body();
+    }
+
+    private HttpRequest.Builder createRequest(String suffix) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(StoreRoutes.ARTIFACTS_PATH + suffix))
+                .timeout(REPLY_TIMEOUT);
+        return token == null ? request : request.header("Authorization", "Bearer " + token);
+    }
+
+    private HttpResponse<InputStream> sendRequest(HttpRequest.Builder request) {
+        return sendRequest(request, 200);
+    }
+
+    /** Throws unless the reply has status 200 or {@code otherStatus}. */
+    private HttpResponse<InputStream> sendRequest(HttpRequest.Builder request, int otherStatus) {
+        HttpClient client = getHttpClient();
+        try {
+            HttpResponse<InputStream> response =
+                    client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            if (response.statusCode() != 200 && response.statusCode() != otherStatus) {
+                throw new OperationFailedException(
+                        "the store at " + url + " answered " + response.statusCode() + readError(response));
+            }
+            return response;
+        } catch (IOException e) {
+            if (url.getScheme().equals("https")) {
+                discardHttpClient(client);
+            }
+            throw new OperationFailedException("no reply from the store at " + url + ": " + e, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OperationFailedException("interrupted during a request to the store at " + url, e);
+        }
+    }
+
+    private String readError(HttpResponse<InputStream> response) {
+        try {
+            return ": "
+                    + JsonMapper.shared()
+                            .readTree(readBody(response))
+                            .path("error")
+                            .asString("");
+        } catch (JacksonException e) {
+            return ", without a JSON error message";
+        }
+    }
+
+    private byte[] readBody(HttpResponse<InputStream> response) {
+        try (InputStream body = response.body()) {
+            return body.readAllBytes();
+        } catch (IOException e) {
+            throw new OperationFailedException("incomplete reply from the store at " + url + ": " + e, e);
+        }
+    }
+
+    private synchronized HttpClient getHttpClient() {
+        if (http == null) {
+            HttpClient.Builder builder = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .connectTimeout(Duration.ofSeconds(5));
+            tlsContexts.get().ifPresent(builder::sslContext);
+            http = builder.build();
+        }
+        return http;
+    }
+
+    private synchronized void discardHttpClient(HttpClient failed) {
+        if (failed.equals(http)) {
+            failed.shutdown();
+            http = null;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (http != null) {
+            http.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package com.dinvale.modelpool.artifact.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.ManifestBuilder;
+import com.dinvale.modelpool.artifact.StoredArtifact;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The store's files: {@code v1/sha256/HEX} and {@code HEX.manifest}. An artifact exists once both do. The manifest's
+ * modification time is that of the last push or approval. Thread-safe.
+ */
+final class StoreDirectory implements Closeable {
+    private static final String LAYOUT = "v1";
+    private static final String MANIFEST_SUFFIX = ".manifest";
+
+    private final Path artifacts;
+    private final Path uploads;
+    private final FileChannel lockFile;
+
+    StoreDirectory(Path directory) throws IOException {
+        artifacts = Files.createDirectories(directory.resolve(LAYOUT).resolve("sha256"));
+        uploads = Files.createDirectories(artifacts.resolveSibling("uploads"));
+        lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        if (lockFile.tryLock() == null) {
+            lockFile.close();
+            throw new IOException("another store uses this directory");
+        }
+        for (Path ancestor = artifacts;
+                ancestor != null && Files.isReadable(ancestor);
+                ancestor = ancestor.getParent()) {
+            if (Files.isWritable(ancestor)) {
+                syncFile(ancestor);
+            }
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    Path getContentFile(String digest) {
+        return artifacts.resolve(Digests.getHex(digest));
+    }
+
+    private Path getManifestFile(String digest) {
+        return artifacts.resolve(Digests.getHex(digest) + MANIFEST_SUFFIX);
+    }
+
+    byte[] readManifest(String digest) throws IOException {
+        return Files.readAllBytes(getManifestFile(digest));
+    }
+
+    /** Resets the artifact's idle time, and returns its manifest. */
+    synchronized byte[] retainArtifact(String digest) throws IOException {
+        Files.size(getContentFile(digest));
+        byte[] manifest = readManifest(digest);
+        Files.setLastModifiedTime(getManifestFile(digest), FileTime.from(Instant.now()));
+        return manifest;
+    }
+
+    synchronized boolean deleteArtifact(String digest, long minimumIdleSeconds) throws IOException {
+        if (!Files.exists(getManifestFile(digest)) || readIdleSeconds(digest) < minimumIdleSeconds) {
+            return false;
+        }
+        Files.deleteIfExists(getContentFile(digest));
+        Files.delete(getManifestFile(digest));
+        return true;
+    }
+
+    private long readIdleSeconds(String digest) throws IOException {
+        Instant modified = Files.getLastModifiedTime(getManifestFile(digest)).toInstant();
+        return Math.max(0, Duration.between(modified, Instant.now()).toSeconds());
+    }
+
+    List<StoredArtifact> listArtifacts() throws IOException {
+        List<StoredArtifact> entries = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(artifacts, "*" + MANIFEST_SUFFIX)) {
+            for (Path file : files) {
+                String digest = Digests.PREFIX + file.getFileName().toString().replace(MANIFEST_SUFFIX, "");
+                try {
+                    entries.add(
+                            new StoredArtifact(digest, Files.size(getContentFile(digest)), readIdleSeconds(digest)));
+                } catch (NoSuchFileException e) {
+                    // The artifact is being added or deleted.
+                }
+            }
+        }
+        entries.sort(Comparator.comparing(StoredArtifact::digest));
+        return entries;
+    }
+
+    Upload startUpload(String digest, long sizeBytes) throws IOException {
+        long usableBytes = uploads.toFile().getUsableSpace();
+        if (sizeBytes > usableBytes) {
+            throw new IOException("the artifact has " + sizeBytes + " bytes; the disk has " + usableBytes + " free");
+        }
+        return new Upload(digest, new ManifestBuilder(sizeBytes));
+    }
+
+    private static void syncFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    /** An artifact on its way in. Closing it without a commit leaves the store unchanged. */
+    final class Upload implements Closeable {
+        private final String digest;
+        private final ManifestBuilder builder;
+        private final Path contentFile = Files.createTempFile(uploads, "", "");
+        private final Path manifestFile = Path.of(contentFile + MANIFEST_SUFFIX);
+        private final FileChannel content = FileChannel.open(contentFile, WRITE);
+
+        private Upload(String digest, ManifestBuilder builder) throws IOException {
+            this.digest = digest;
+            this.builder = builder;
+        }
+
+        void appendBytes(ByteBuffer data) throws IOException {
+            builder.addBytes(data);
+            while (data.hasRemaining()) {
+                content.write(data);
+            }
+        }
+
+        /** Makes the artifact durable, and returns its manifest. */
+        byte[] commitArtifact() throws IOException {
+            ChunkManifest manifest = builder.buildManifest();
+            if (!manifest.getArtifact().getDigest().equals(digest)) {
+                throw new InvalidInputException("the uploaded content has digest "
+                        + manifest.getArtifact().getDigest() + "; expected " + digest);
+            }
+            byte[] encoded = manifest.copyEncoded();
+            content.force(true);
+            syncFile(Files.write(manifestFile, encoded));
+            synchronized (StoreDirectory.this) {
+                // The manifest goes first and is deleted last, so a crash leaves at most that small file behind.
+                Files.move(manifestFile, getManifestFile(digest), ATOMIC_MOVE);
+                Files.move(contentFile, getContentFile(digest), ATOMIC_MOVE);
+            }
+            syncFile(artifacts);
+            return encoded;
+        }
+
+        @Override
+        public void close() throws IOException {
+            content.close();
+            Files.deleteIfExists(contentFile);
+            Files.deleteIfExists(manifestFile);
+        }
+    }
+}

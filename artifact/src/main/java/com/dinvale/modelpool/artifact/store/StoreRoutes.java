@@ -1,0 +1,129 @@
+package com.dinvale.modelpool.artifact.store;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.http.HttpCall;
+import com.dinvale.modelpool.transport.http.HttpReply;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the store's connections share: access control, the bandwidth cap, and the routes without a streamed body. */
+public final class StoreRoutes {
+    public static final String ARTIFACTS_PATH = "/v1/artifacts";
+    static final String BINARY = "application/octet-stream";
+
+    private final StoreDirectory directory;
+    private final Security security;
+    private final Path tokenFile;
+    private final BandwidthCap cap;
+    private final NodeEndpoints endpoints;
+    private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
+
+    StoreRoutes(StoreDirectory directory, Security security, Path tokenFile, long bytesPerSecond) {
+        this.directory = directory;
+        this.security = security;
+        this.tokenFile = tokenFile;
+        cap = new BandwidthCap(bytesPerSecond, System.nanoTime());
+        endpoints = new NodeEndpoints(security, () -> true, this::bindMeters);
+    }
+
+    private void bindMeters(MeterRegistry registry) {
+        sentBytes.forEach(
+                (digest, count) -> FunctionCounter.builder("modelpool.store.sent.bytes", count, LongAdder::sum)
+                        .description("Artifact content that the store has sent")
+                        .tag("digest", digest)
+                        .register(registry));
+    }
+
+    StoreDirectory getDirectory() {
+        return directory;
+    }
+
+    synchronized long reserveBytes(long byteCount) {
+        return cap.reserveBytes(byteCount, System.nanoTime());
+    }
+
+    LongAdder getSentCounter(String digest) {
+        return sentBytes.computeIfAbsent(digest, unused -> new LongAdder());
+    }
+
+    /** Returns the refusal if the caller may not make this call. The token file is read each time, so it can be rotated. */
+    @Nullable
+    FullHttpResponse checkAccess(HttpCall call) {
+        boolean write = call.method().equals(HttpMethod.PUT) || call.method().equals(HttpMethod.DELETE);
+        boolean node =
+                security.getCredentials() == null || (call.peerRole() != null && call.peerRole() != NodeRole.MONITOR);
+        if (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && !write)) {
+            return null;
+        }
+        String[] credentials =
+                call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+        if (credentials.length == 2
+                && credentials[0].equalsIgnoreCase("Bearer")
+                && MessageDigest.isEqual(
+                        credentials[1].getBytes(StandardCharsets.UTF_8),
+                        SecretFiles.readToken(tokenFile).getBytes(StandardCharsets.UTF_8))) {
+            return null;
+        }
+        return HttpReply.createError(
+                401, call.method() + " needs the store's admin token" + (write ? "" : " or a node's certificate"));
+    }
+
+    /** Returns the digest in a path that is exactly that of an artifact's content. */
+    static @Nullable String findContentDigest(HttpCall call) {
+        List<String> segments = splitPath(call);
+        return segments.size() == 1 ? Digests.parseDigest(segments.getFirst()) : null;
+    }
+
+    private static List<String> splitPath(HttpCall call) {
+        String path = call.uri().path();
+        return path.startsWith(ARTIFACTS_PATH + "/")
+                ? List.of(path.substring(ARTIFACTS_PATH.length() + 1).split("/", -1))
+                : List.of();
+    }
+
+    FullHttpResponse handleCall(HttpCall call) throws IOException {
+        List<String> segments = splitPath(call);
+        if (call.method().equals(HttpMethod.GET) && call.uri().path().equals(ARTIFACTS_PATH)) {
+            return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(directory.listArtifacts()));
+        }
+        if (segments.isEmpty()) {
+            return endpoints.handleCall(call).join();
+        }
+        String digest = Digests.parseDigest(segments.getFirst());
+        return switch (call.method() + " " + String.join("/", segments.subList(1, segments.size()))) {
+            case "GET manifest" -> HttpReply.createResponse(200, BINARY, directory.readManifest(digest));
+            case "POST retain" -> HttpReply.createResponse(200, BINARY, directory.retainArtifact(digest));
+            case "DELETE " -> deleteArtifact(digest, call);
+            default -> endpoints.handleCall(call).join();
+        };
+    }
+
+    private FullHttpResponse deleteArtifact(String digest, HttpCall call) throws IOException {
+        String seconds = String.join(",", call.uri().parameters().getOrDefault("min_idle_seconds", List.of()));
+        if (!seconds.matches("\\d{1,18}")) {
+            throw new InvalidInputException("min_idle_seconds '" + seconds + "' is not a number of seconds");
+        }
+        return directory.deleteArtifact(digest, Long.parseLong(seconds))
+                ? HttpReply.createJson(200, "{}")
+                : HttpReply.createError(409, digest + " is absent, or was pushed or approved within " + seconds + " s");
+    }
+}

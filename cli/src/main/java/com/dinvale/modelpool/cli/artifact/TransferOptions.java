@@ -1,0 +1,66 @@
+package com.dinvale.modelpool.cli.artifact;
+
+import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.cli.Converters;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a worker fetches and keeps artifacts. */
+public final class TransferOptions extends StoreOptions {
+    private static final int DEFAULT_CACHE_TO_MEMORY_RATIO = 4;
+
+    @Option(
+            names = "--artifact-port",
+            paramLabel = "PORT",
+            description = "Port for other workers' fetches (default: ${DEFAULT-VALUE}).")
+    int port = 8202;
+
+    @Option(
+            names = "--artifact-bandwidth",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Cap on artifact bytes per second, in each direction (default: 0, no cap).")
+    long bytesPerSecond;
+
+    @Option(
+            names = "--transfer",
+            paramLabel = "SCHEME",
+            description = "Where artifacts come from: chain, swarm or store (default: store).")
+    TransferScheme scheme = TransferScheme.STORE;
+
+    @Option(
+            names = "--cache-size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Limit on the artifact cache, files in use included (default: 4 times --memory).")
+    @Nullable
+    Long cacheBytes;
+
+    // The next three switches gain nothing in production, so they are off. Turn one on to measure what the mechanism
+    // buys: journal/artifact-transfer.md and journal/transfer-pacing.md.
+    @Option(
+            names = "--no-artifact-cache",
+            description = "Delete an artifact as soon as no replica uses it; for comparisons.")
+    boolean cacheDisabled;
+
+    @Option(names = "--no-transfer-priorities", description = "Do not fetch critical models first; for comparisons.")
+    boolean prioritiesDisabled;
+
+    @Option(
+            names = "--no-transfer-pacing",
+            description = "Do not slow down fetches that raise the round-trip time; for comparisons.")
+    boolean pacingDisabled;
+
+    public TransferSettings createSettings(long workerMemoryBytes) {
+        return new TransferSettings(
+                createLocation(),
+                port,
+                bytesPerSecond,
+                scheme,
+                cacheBytes != null ? cacheBytes : DEFAULT_CACHE_TO_MEMORY_RATIO * workerMemoryBytes,
+                !cacheDisabled,
+                !prioritiesDisabled,
+                !pacingDisabled);
+    }
+}

@@ -1,0 +1,37 @@
+package com.dinvale.modelpool.cli.node;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.RunningNode;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "store", description = "Run the artifact store in the foreground.")
+public final class StoreCommand extends NodeCommand {
+    @Option(
+            names = "--admin-token-file",
+            required = true,
+            paramLabel = "FILE",
+            description = "File with the token for uploads and deletions, of mode 0600.")
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    Path tokenFile;
+
+    @Option(
+            names = "--bandwidth",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Cap on the bytes per second that the store sends in all (default: 0, no cap).")
+    long bytesPerSecond;
+
+    public StoreCommand() {
+        super(NodeRole.STORE);
+    }
+
+    @Override
+    RunningNode startNode(NodeSettings settings) {
+        return new StoreNode(settings, tokenFile, bytesPerSecond);
+    }
+}

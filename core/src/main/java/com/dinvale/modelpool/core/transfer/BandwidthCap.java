@@ -1,0 +1,22 @@
+package com.dinvale.modelpool.core.transfer;
+
+/** Spaces out transfers so that at most {@code rate × (T + burst time)} bytes start in any interval T. Not thread-safe. */
+public final class BandwidthCap {
+    /** Credit is counted in time, so that a burst scales with the rate. It absorbs late timers. */
+    public static final long BURST_NANOS = 20_000_000;
+
+    private final double nanosPerByte;
+    private long paidUntilNanos;
+
+    /** A {@code bytesPerSecond} of 0 means no limit. */
+    public BandwidthCap(long bytesPerSecond, long nowNanos) {
+        nanosPerByte = bytesPerSecond == 0 ? 0 : 1e9 / bytesPerSecond;
+        paidUntilNanos = nowNanos;
+    }
+
+    /** Reserves link time for {@code byteCount}, and returns how long the caller must wait before it transfers them. */
+    public long reserveBytes(long byteCount, long nowNanos) {
+        paidUntilNanos = Math.max(paidUntilNanos, nowNanos - BURST_NANOS) + (long) Math.ceil(byteCount * nanosPerByte);
+        return Math.max(0, paidUntilNanos - nowNanos);
+    }
+}
