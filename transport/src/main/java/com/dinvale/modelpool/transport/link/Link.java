@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.transport.link;
 
+import io.netty.buffer.ByteBufAllocator;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -47,10 +48,7 @@ public final class Link<S extends MessageLite> {
     public void send(S message, ByteBuf payload) {
         byte[] header = message.toByteArray();
         int bodyBytes = Integer.BYTES + header.length + payload.readableBytes();
-        if (getPendingBytes() + bodyBytes > MAX_PENDING_BYTES) {
-            close();
-        }
-        if (closing) {
+        if (!acceptBytes(bodyBytes)) {
             payload.release();
             return;
         }
@@ -63,7 +61,7 @@ public final class Link<S extends MessageLite> {
             largeBodies.add(channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload));
             largeBodyBytes += bodyBytes;
         } else {
-            ByteBuf frame = startFrame(WHOLE, bodyBytes).writeInt(header.length).writeBytes(header);
+            ByteBuf frame = startFrame(channel.alloc(), WHOLE, bodyBytes).writeInt(header.length).writeBytes(header);
             frame.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
             payload.release();
             channel.write(frame, channel.voidPromise());
@@ -71,9 +69,28 @@ public final class Link<S extends MessageLite> {
         scheduleFlush();
     }
 
-    private ByteBuf startFrame(byte kind, int bodyBytes) {
-        return channel.alloc()
-                .ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
+    /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
+public static ByteBuf encodeFrame(MessageLite message) {
+byte[] header = message.toByteArray();
+return startFrame(ByteBufAllocator.DEFAULT, WHOLE, Integer.BYTES + header.length).writeInt(header.length).writeBytes(header);
+}
+
+/** Sends a frame from {@link #encodeFrame} without copying it or taking ownership. */
+public void sendFrame(ByteBuf frame) {
+if (acceptBytes(frame.readableBytes())) {
+channel.write(frame.retainedDuplicate(), channel.voidPromise());
+scheduleFlush();
+}
+}
+
+/** Returns whether the link is open and has room for {@code byteCount} more bytes; closes it if it has none. */
+private boolean acceptBytes(int byteCount) {
+if (getPendingBytes() + byteCount > MAX_PENDING_BYTES) { close(); }
+return !closing;
+}
+
+private static ByteBuf startFrame(ByteBufAllocator allocator, byte kind, int bodyBytes) {
+        return allocator.ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
                 .writeInt(bodyBytes)
                 .writeByte(kind);
     }
@@ -119,7 +136,7 @@ public final class Link<S extends MessageLite> {
         ByteBuf body = largeBodies.peek();
         if (body != null && channel.isWritable()) {
             int fragmentBytes = Math.min(FRAGMENT_BYTES, body.readableBytes());
-            ByteBuf frame = startFrame(fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT, fragmentBytes)
+            ByteBuf frame = startFrame(channel.alloc(), fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT, fragmentBytes)
                     .writeBytes(body, fragmentBytes);
             largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
