@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.transport.link;
 
-import io.netty.buffer.ByteBufAllocator;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -61,7 +61,9 @@ public final class Link<S extends MessageLite> {
             largeBodies.add(channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload));
             largeBodyBytes += bodyBytes;
         } else {
-            ByteBuf frame = startFrame(channel.alloc(), WHOLE, bodyBytes).writeInt(header.length).writeBytes(header);
+            ByteBuf frame = startFrame(channel.alloc(), WHOLE, bodyBytes)
+                    .writeInt(header.length)
+                    .writeBytes(header);
             frame.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
             payload.release();
             channel.write(frame, channel.voidPromise());
@@ -70,27 +72,32 @@ public final class Link<S extends MessageLite> {
     }
 
     /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
-public static ByteBuf encodeFrame(MessageLite message) {
-byte[] header = message.toByteArray();
-return startFrame(ByteBufAllocator.DEFAULT, WHOLE, Integer.BYTES + header.length).writeInt(header.length).writeBytes(header);
-}
+    public static ByteBuf encodeFrame(MessageLite message) {
+        byte[] header = message.toByteArray();
+        return startFrame(ByteBufAllocator.DEFAULT, WHOLE, Integer.BYTES + header.length)
+                .writeInt(header.length)
+                .writeBytes(header);
+    }
 
-/** Sends a frame from {@link #encodeFrame} without copying it or taking ownership. */
-public void sendFrame(ByteBuf frame) {
-if (acceptBytes(frame.readableBytes())) {
-channel.write(frame.retainedDuplicate(), channel.voidPromise());
-scheduleFlush();
-}
-}
+    /** Sends a frame from {@link #encodeFrame} without copying it or taking ownership. */
+    public void sendFrame(ByteBuf frame) {
+        if (acceptBytes(frame.readableBytes())) {
+            channel.write(frame.retainedDuplicate(), channel.voidPromise());
+            scheduleFlush();
+        }
+    }
 
-/** Returns whether the link is open and has room for {@code byteCount} more bytes; closes it if it has none. */
-private boolean acceptBytes(int byteCount) {
-if (getPendingBytes() + byteCount > MAX_PENDING_BYTES) { close(); }
-return !closing;
-}
+    /** Returns whether the link is open and has room for {@code byteCount} more bytes; closes it if it has none. */
+    private boolean acceptBytes(int byteCount) {
+        if (getPendingBytes() + byteCount > MAX_PENDING_BYTES) {
+            close();
+        }
+        return !closing;
+    }
 
-private static ByteBuf startFrame(ByteBufAllocator allocator, byte kind, int bodyBytes) {
-        return allocator.ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
+    private static ByteBuf startFrame(ByteBufAllocator allocator, byte kind, int bodyBytes) {
+        return allocator
+                .ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
                 .writeInt(bodyBytes)
                 .writeByte(kind);
     }
@@ -136,7 +143,10 @@ private static ByteBuf startFrame(ByteBufAllocator allocator, byte kind, int bod
         ByteBuf body = largeBodies.peek();
         if (body != null && channel.isWritable()) {
             int fragmentBytes = Math.min(FRAGMENT_BYTES, body.readableBytes());
-            ByteBuf frame = startFrame(channel.alloc(), fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT, fragmentBytes)
+            ByteBuf frame = startFrame(
+                            channel.alloc(),
+                            fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT,
+                            fragmentBytes)
                     .writeBytes(body, fragmentBytes);
             largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
