@@ -3,6 +3,9 @@ package com.dinvale.modelpool.launcher;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.StoreLocation;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.transport.CertificateAuthority;
@@ -194,10 +197,19 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Uploads {@code files} to the store, and returns their digests in the same order. */
     public List<String> pushFiles(List<Path> files) {
-        if (!files.isEmpty()) {
-            throw new OperationFailedException("the store client is not available yet");
+        return pushFiles(getManifest(), files);
+    }
+
+    /** Uploads {@code files} to the store of {@code manifest}, and returns their digests in the same order. */
+    public static List<String> pushFiles(ClusterManifest manifest, List<Path> files) {
+        try (ArtifactStore store = ArtifactStore.openAsClient(
+                StoreLocation.parseLocation(manifest.store()),
+                manifest.findAuthorityFile(),
+                manifest.readAdminToken())) {
+            return store.pushFiles(files).stream()
+                    .map(ApprovedArtifact::getDigest)
+                    .toList();
         }
-        return List.of();
     }
 
     /** Lets go of the cluster and leaves it running. */
