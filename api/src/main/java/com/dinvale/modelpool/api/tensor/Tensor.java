@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** A tensor whose raw, little-endian, row-major contents match its shape. It does not copy them. */
 public final class Tensor {
@@ -17,15 +18,11 @@ public final class Tensor {
 
     /** Wraps the remaining bytes of {@code data}; throws {@link InvalidInputException} if they do not match. */
     public Tensor(String name, DataType dataType, long[] shape, ByteBuffer data) {
-        if (name.length() > MAX_NAME_LENGTH) {
-            throw new InvalidInputException(
-                    "a tensor name has " + name.length() + " characters; the limit is " + MAX_NAME_LENGTH);
-        }
         this.name = name;
         this.dataType = dataType;
         this.shape = shape;
         this.data = data.slice().order(ByteOrder.LITTLE_ENDIAN);
-        checkContents(countElements(name, shape));
+        checkContents(name, dataType, shape, this.data.limit(), this.data::getInt);
     }
 
     /** Creates a {@code BYTES} tensor of shape [1]. */
@@ -55,18 +52,29 @@ public final class Tensor {
         return (int) elementCount;
     }
 
-    private void checkContents(int elementCount) {
+    /**
+     * Throws {@link InvalidInputException} unless {@code byteCount} bytes of contents match the datatype and shape.
+     *
+     * @param lengthReader returns the little-endian integer at an offset of the contents
+     */
+    public static void checkContents(
+            String name, DataType dataType, long[] shape, int byteCount, IntUnaryOperator lengthReader) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw new InvalidInputException(
+                    "a tensor name has " + name.length() + " characters; the limit is " + MAX_NAME_LENGTH);
+        }
+        int elementCount = countElements(name, shape);
         long expectedBytes = (long) elementCount * dataType.getElementBytes();
         for (int index = 0; dataType == DataType.BYTES && index < elementCount; index++) {
-            if (expectedBytes + Integer.BYTES > data.limit()) {
+            if (expectedBytes + Integer.BYTES > byteCount) {
                 throw new InvalidInputException("tensor '" + name + "' of shape " + Arrays.toString(shape)
                         + " ends before BYTES element " + index);
             }
-            expectedBytes += Integer.BYTES + Integer.toUnsignedLong(data.getInt((int) expectedBytes));
+            expectedBytes += Integer.BYTES + Integer.toUnsignedLong(lengthReader.applyAsInt((int) expectedBytes));
         }
-        if (expectedBytes != data.limit()) {
+        if (expectedBytes != byteCount) {
             throw new InvalidInputException("tensor '" + name + "' of datatype " + dataType + " and shape "
-                    + Arrays.toString(shape) + " needs " + expectedBytes + " bytes, but has " + data.limit());
+                    + Arrays.toString(shape) + " needs " + expectedBytes + " bytes, but has " + byteCount);
         }
     }
 

@@ -24,26 +24,38 @@ public final class TensorBatch {
     public static int getEncodedSize(List<Tensor> tensors) {
         int size = Integer.BYTES;
         for (Tensor tensor : tensors) {
-            int headerBytes = 8 + tensor.getName().getBytes(UTF_8).length + Integer.BYTES * tensor.getShape().length;
+            int headerBytes = getHeaderSize(tensor.getName().getBytes(UTF_8), tensor.getShape());
             size = Math.addExact(size, headerBytes + tensor.getByteCount());
         }
         return size;
     }
 
+    private static int getHeaderSize(byte[] name, long[] shape) {
+        return 8 + name.length + Integer.BYTES * shape.length;
+    }
+
     /** Writes {@code tensors} at the position of {@code target}, and makes {@code target} little-endian. */
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented code.
     public static void encodeTensors(List<Tensor> tensors, ByteBuffer target) {
         target.order(ByteOrder.LITTLE_ENDIAN).putInt(tensors.size());
         for (Tensor tensor : tensors) {
-            byte[] name = tensor.getName().getBytes(UTF_8);
-            long[] shape = tensor.getShape();
-            target.putShort((short) name.length).put(name);
-            target.put((byte) tensor.getDataType().ordinal()).put((byte) shape.length);
-            for (long dimension : shape) {
-                target.putInt((int) dimension);
-            }
-            target.putInt(tensor.getByteCount()).put(tensor.getData());
+            target.put(encodeHeader(tensor.getName(), tensor.getDataType(), tensor.getShape(), tensor.getByteCount()))
+                    .put(tensor.getData());
         }
+    }
+
+    /** Returns the bytes that precede the {@code byteCount} bytes of one tensor's contents. */
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented code.
+    public static byte[] encodeHeader(String name, DataType dataType, long[] shape, int byteCount) {
+        byte[] nameBytes = name.getBytes(UTF_8);
+        ByteBuffer header = ByteBuffer.allocate(getHeaderSize(nameBytes, shape)).order(ByteOrder.LITTLE_ENDIAN);
+        header.putShort((short) nameBytes.length)
+                .put(nameBytes)
+                .put((byte) dataType.ordinal())
+                .put((byte) shape.length);
+        for (long dimension : shape) {
+            header.putInt((int) dimension);
+        }
+        return header.putInt(byteCount).array();
     }
 
     /** Returns tensors that share the remaining bytes of {@code encoded}. */

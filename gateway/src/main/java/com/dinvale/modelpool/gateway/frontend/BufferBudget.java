@@ -1,0 +1,66 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.gateway.frontend.codec.Limits;
+
+/**
+ * Bounds the bytes that calls hold. Small and large calls draw on separate pools. In each, a model may hold at most twice
+ * what is still free, so any number of flooded models leave room for one more; a connection has a fixed limit.
+ */
+final class BufferBudget {
+    static final int MAX_SMALL_CALL_BYTES = 2 * Limits.INLINE_BYTES;
+
+    private static final long SMALL_POOL_BYTES = 64 << 20;
+    private static final long LARGE_POOL_BYTES = 288 << 20;
+    private static final long SMALL_CONNECTION_BYTES = 16 << 20;
+    private static final long LARGE_CONNECTION_BYTES = 96 << 20;
+
+    /** The bytes held by one model, one connection or the whole gateway. */
+    static final class Usage {
+        private long smallBytes;
+        private long largeBytes;
+
+        long getTotalBytes() {
+            return smallBytes + largeBytes;
+        }
+
+        private void addBytes(boolean large, long byteCount) {
+            if (large) {
+                largeBytes += byteCount;
+            } else {
+                smallBytes += byteCount;
+            }
+        }
+    }
+
+    private final Usage total = new Usage();
+
+    /** Reserves the {@code byteCount} bytes of one call; returns false if they do not fit. */
+    boolean tryReserve(Usage model, Usage connection, long byteCount) {
+        boolean large = byteCount > MAX_SMALL_CALL_BYTES;
+        long freeBytes =
+                (large ? LARGE_POOL_BYTES - total.largeBytes : SMALL_POOL_BYTES - total.smallBytes) - byteCount;
+        long connectionFreeBytes =
+                large ? LARGE_CONNECTION_BYTES - connection.largeBytes : SMALL_CONNECTION_BYTES - connection.smallBytes;
+        if (byteCount > connectionFreeBytes
+                || (large ? model.largeBytes : model.smallBytes) + byteCount > 2 * freeBytes) {
+            return false;
+        }
+        addBytes(model, connection, large, byteCount);
+        return true;
+    }
+
+    /** Releases exactly one earlier reservation. */
+    void release(Usage model, Usage connection, long byteCount) {
+        addBytes(model, connection, byteCount > MAX_SMALL_CALL_BYTES, -byteCount);
+    }
+
+    private void addBytes(Usage model, Usage connection, boolean large, long byteCount) {
+        total.addBytes(large, byteCount);
+        model.addBytes(large, byteCount);
+        connection.addBytes(large, byteCount);
+    }
+
+    long getReservedBytes() {
+        return total.getTotalBytes();
+    }
+}

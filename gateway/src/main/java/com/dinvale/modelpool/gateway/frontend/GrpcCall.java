@@ -1,0 +1,95 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http2.Http2Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
+final class GrpcCall extends FrontendCall implements GrpcStream {
+    private final GrpcConnection grpc;
+    private final Http2Stream stream;
+    private final Compression encoding;
+    private int prefixByteCount;
+    private long prefix;
+    private long remainingBytes;
+
+    GrpcCall(
+            GrpcConnection grpc,
+            Http2Stream stream,
+            @Nullable CharSequence authorization,
+            long timeoutNanos,
+            Compression encoding) {
+        super(grpc.getClient(), new GrpcCodec(), authorization, timeoutNanos);
+        this.grpc = grpc;
+        this.stream = stream;
+        this.encoding = encoding;
+    }
+
+    @Override
+    public void readData(ByteBuf data, boolean endOfStream) {
+        while (prefixByteCount < PREFIX_BYTES && data.isReadable()) {
+            prefix = prefix << 8 | data.readUnsignedByte();
+            if (++prefixByteCount == PREFIX_BYTES) {
+                startMessage();
+            }
+        }
+        remainingBytes -= data.readableBytes();
+        if (remainingBytes < 0) {
+            refuseInvalid(Reason.BAD_REQUEST, "ModelInfer takes exactly one message");
+        } else if (endOfStream && (remainingBytes > 0 || prefixByteCount < PREFIX_BYTES)) {
+            refuseInvalid(Reason.BAD_REQUEST, "the stream ended before its message was complete");
+        } else {
+            appendBody(data);
+            if (endOfStream) {
+                finishBody();
+            }
+        }
+    }
+
+    private void startMessage() {
+        long flag = prefix >>> Integer.SIZE;
+        remainingBytes = prefix & 0xffffffffL;
+        if (flag > 1 || (flag == 1 && encoding == Compression.IDENTITY)) {
+            refuseInvalid(
+                    Reason.BAD_REQUEST,
+                    "the message's compression flag is " + flag + ", but grpc-encoding is " + encoding);
+        } else {
+            startBody(remainingBytes, flag == 1 ? encoding : Compression.IDENTITY);
+        }
+    }
+
+    @Override
+    int getReplyPrefixBytes() {
+        return PREFIX_BYTES;
+    }
+
+    @Override
+    void writeResult(ByteBuf reply) {
+        grpc.writeMessage(stream, reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES));
+        grpc.writeSuccess(stream);
+    }
+
+    @Override
+    void writeFailure(Failure failure) {
+        grpc.writeFailure(stream, failure);
+    }
+
+    @Override
+    void abortReply() {
+        grpc.abortStream(stream);
+    }
+
+    @Override
+    public void checkStreamTimeout(long nowNanos) {
+        checkTimeout(nowNanos);
+    }
+
+    @Override
+    public void closeStream() {
+        close();
+    }
+}

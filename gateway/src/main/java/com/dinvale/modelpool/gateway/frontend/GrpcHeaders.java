@@ -1,0 +1,136 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and creates the headers and trailers of gRPC. Confined to the event loop. */
+final class GrpcHeaders {
+    static final AsciiString TIMEOUT = AsciiString.cached("grpc-timeout");
+    static final AsciiString ENCODING = AsciiString.cached("grpc-encoding");
+    static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");
+    static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
+    private static final AsciiString STATUS = AsciiString.cached("grpc-status");
+    private static final AsciiString MESSAGE = AsciiString.cached("grpc-message");
+    private static final AsciiString OK = HttpResponseStatus.OK.codeAsText();
+    private static final int MAX_TIMEOUT_DIGITS = 8;
+
+    static final Http2Headers RESPONSE = ReadOnlyHttp2Headers.serverHeaders(
+            false,
+            OK,
+            HttpHeaderNames.CONTENT_TYPE,
+            CONTENT_TYPE,
+            AsciiString.cached("grpc-accept-encoding"),
+            AsciiString.cached("gzip,deflate"));
+    static final Http2Headers SUCCESS = ReadOnlyHttp2Headers.trailers(false, STATUS, AsciiString.cached("0"));
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record EncodedFailure(Failure failure, AsciiString[] fields) {}
+
+    /** A flood repeats one refusal, so the last one of each reason is kept in encoded form. */
+    private final Map<Reason, EncodedFailure> lastFailures = new EnumMap<>(Reason.class);
+
+    /** Returns {@link Long#MAX_VALUE} if there is no {@code grpc-timeout}. */
+    static long parseTimeoutNanos(@Nullable CharSequence text) {
+        if (text == null) {
+            return Long.MAX_VALUE;
+        }
+        int digitCount = text.length() - 1;
+        long value = digitCount < 1 || digitCount > MAX_TIMEOUT_DIGITS ? -1 : 0;
+        for (int index = 0; index < digitCount && value >= 0; index++) {
+            char digit = text.charAt(index);
+            value = digit >= '0' && digit <= '9' ? value * 10 + digit - '0' : -1;
+        }
+        TimeUnit unit = switch (value < 0 ? ' ' : text.charAt(digitCount)) {
+            case 'H' -> TimeUnit.HOURS;
+            case 'M' -> TimeUnit.MINUTES;
+            case 'S' -> TimeUnit.SECONDS;
+            case 'm' -> TimeUnit.MILLISECONDS;
+            case 'u' -> TimeUnit.MICROSECONDS;
+            case 'n' -> TimeUnit.NANOSECONDS;
+            default -> throw new InvalidInputException("grpc-timeout '" + text + "' is not 1 to 8 digits and a unit");
+        };
+        return unit.toNanos(value);
+    }
+
+    static Http2Headers createUnimplemented(String path) {
+        return ReadOnlyHttp2Headers.serverHeaders(
+                false,
+                OK,
+                HttpHeaderNames.CONTENT_TYPE,
+                CONTENT_TYPE,
+                STATUS,
+                AsciiString.of("12"),
+                MESSAGE,
+                AsciiString.of(encodeText("method " + path + " is not part of the Open Inference Protocol")));
+    }
+
+    /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */
+    Http2Headers createFailure(Failure failure, boolean headersSent) {
+        EncodedFailure last = lastFailures.get(failure.reason());
+        if (last == null
+                || !last.failure().message().equals(failure.message())
+                || !last.failure().fallback().equals(failure.fallback())) {
+            last = new EncodedFailure(failure, encodeFailure(failure));
+            lastFailures.put(failure.reason(), last);
+        }
+        AsciiString[] fields = last.fields();
+        if (failure.reason().getOutcome() == Outcome.OVERLOAD) {
+            fields = fields.clone();
+            fields[fields.length - 1] = new AsciiString(Integer.toString(failure.retryAfterMillis()));
+        }
+        return headersSent
+                ? ReadOnlyHttp2Headers.trailers(false, fields)
+                : ReadOnlyHttp2Headers.serverHeaders(false, OK, fields);
+    }
+
+    private static AsciiString[] encodeFailure(Failure failure) {
+        Reason reason = failure.reason();
+        List<CharSequence> fields = new ArrayList<>(List.of(
+                HttpHeaderNames.CONTENT_TYPE,
+                CONTENT_TYPE,
+                STATUS,
+                Integer.toString(reason.getGrpcStatus()),
+                MESSAGE,
+                encodeText(failure.message()),
+                Outcome.OUTCOME_HEADER,
+                reason.getOutcome().getHeaderValue(),
+                Outcome.REASON_HEADER,
+                reason.name()));
+        if (!failure.fallback().isEmpty()) {
+            fields.addAll(List.of(Outcome.FALLBACK_HEADER, encodeText(failure.fallback())));
+        }
+        if (reason.getOutcome() == Outcome.OVERLOAD) {
+            fields.addAll(List.of(PUSHBACK, ""));
+        }
+        return fields.stream().map(AsciiString::of).toArray(AsciiString[]::new);
+    }
+
+    /** Percent-encodes what a header value cannot hold. */
+    static String encodeText(String text) {
+        StringBuilder encoded = new StringBuilder(text.length());
+        for (byte next : text.strip().getBytes(UTF_8)) {
+            if (next >= ' ' && next <= '~' && next != '%') {
+                encoded.append((char) next);
+            } else {
+                encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(next));
+            }
+        }
+        return encoded.toString();
+    }
+}

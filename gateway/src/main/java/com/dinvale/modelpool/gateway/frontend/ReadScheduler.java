@@ -1,0 +1,72 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.transport.NodeLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps loop iterations short under a flood. Connections whose reads bring refusals or large bodies share a time budget
+ * per iteration; beyond it they stop reading and resume in turn. Other connections are read in every iteration.
+ */
+final class ReadScheduler {
+    private static final long ITERATION_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private final NodeLoop loop;
+    private final Queue<ClientConnection> throttled = new ArrayDeque<>();
+    private final Runnable endTask = this::endIteration;
+    private boolean endScheduled;
+    private boolean timing;
+    private long firstReadNanos;
+    private int readsWithinBudget;
+    private int resumeCount = 1;
+    private boolean overBudget;
+    private long throttleCount;
+
+    ReadScheduler(NodeLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Accounts for a low-priority read of {@code connection} that ended at {@code nowNanos}. */
+    void recordRead(ClientConnection connection, long nowNanos) {
+        if (!timing) {
+            timing = true;
+            firstReadNanos = nowNanos;
+        }
+        if (!endScheduled) {
+            endScheduled = true;
+            loop.execute(endTask);
+        }
+        if (nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS) {
+            overBudget = true;
+        } else {
+            readsWithinBudget++;
+        }
+        // While any connection waits, each one that has had its turn goes behind it.
+        if (overBudget || !throttled.isEmpty()) {
+            connection.setThrottled(true);
+            throttled.add(connection);
+            throttleCount++;
+        }
+    }
+
+    private void endIteration() {
+        resumeCount =
+                overBudget ? Math.max(1, Math.min(resumeCount, readsWithinBudget)) : Math.min(resumeCount + 1, 256);
+        for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
+            throttled.remove().setThrottled(false);
+        }
+        timing = false;
+        overBudget = false;
+        readsWithinBudget = 0;
+        endScheduled = !throttled.isEmpty();
+        if (endScheduled) {
+            // A scheduled task, unlike an executed one, runs after the next poll of the sockets.
+            loop.schedule(0, endTask);
+        }
+    }
+
+    long getThrottleCount() {
+        return throttleCount;
+    }
+}

@@ -1,0 +1,377 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.gateway.frontend.RestReplies.Reply;
+import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.http.HttpCall;
+import com.dinvale.modelpool.transport.http.HttpHandler;
+import com.dinvale.modelpool.transport.http.HttpReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One HTTP/1.1 connection of the REST port. It handles one request at a time: pipelined bytes stay undecoded, and stop
+ * further reads, until the previous reply has been written.
+ */
+final class RestConnection extends HttpRequestDecoder {
+    private static final Logger LOG = LoggerFactory.getLogger(RestConnection.class);
+    private static final AsciiString JSON_LENGTH_HEADER = AsciiString.cached("Inference-Header-Content-Length");
+    private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+    /** Room for the longest head of a result. */
+    private static final int RESULT_HEAD_BYTES = 192;
+
+    private final FrontendState state;
+    private final HttpHandler endpoints;
+    private final RestReplies replies;
+    private final ClientConnection client;
+    private final List<Object> parts = new ArrayList<>(2);
+    private final ChannelFutureListener replyListener = this::finishReply;
+    private @Nullable RestCall call;
+    private String lastUri = "";
+    private @Nullable ModelRoute lastRoute;
+    private boolean receiving;
+    private boolean replyPending;
+    private boolean replyStarted;
+    private boolean decoding;
+    private boolean keepAlive;
+    private boolean http10;
+    private boolean headOnly;
+    private boolean active;
+    private long lastActiveNanos;
+
+    RestConnection(FrontendState state, HttpHandler endpoints, RestReplies replies, Channel channel) {
+        super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE));
+        this.state = state;
+        this.endpoints = endpoints;
+        this.replies = replies;
+        client = new ClientConnection(state, channel, this::checkTimeouts, () -> {});
+        lastActiveNanos = state.loop.getNanos();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws Exception {
+        if (!client.channel.isOpen()) {
+            input.skipBytes(input.readableBytes());
+            return;
+        }
+        if (replyPending && !receiving) {
+            client.setBlocked(true);
+            return;
+        }
+        decoding = true;
+        try {
+            super.decode(context, input, parts);
+            for (Object part : parts) {
+                readPart((HttpObject) part);
+            }
+        } finally {
+            decoding = false;
+            parts.forEach(ReferenceCountUtil::release);
+            parts.clear();
+        }
+    }
+
+    @Override
+    protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {}
+
+    /** Unlike the inherited method, never requests another read. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+        client.finishRead();
+    }
+
+    private void readPart(HttpObject part) {
+        if (part instanceof HttpRequest request) {
+            receiving = true;
+            replyPending = true;
+            replyStarted = false;
+            active = true;
+            keepAlive = HttpUtil.isKeepAlive(request);
+            http10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+            headOnly = request.method().equals(HttpMethod.HEAD);
+        }
+        if (part.decoderResult().isFailure()) {
+            refuseMalformed(part.decoderResult().cause());
+        } else if (part instanceof HttpRequest request) {
+            startRequest(request);
+        } else if (part instanceof HttpContent content) {
+            receiving = !(content instanceof LastHttpContent);
+            if (call != null) {
+                call.appendBody(content.content());
+            } else {
+                client.recordLowPriorityRead(content.content().isReadable());
+            }
+            if (!receiving && call != null) {
+                call.finishBody();
+            } else if (!receiving && !replyPending && !keepAlive) {
+                client.channel.close();
+            }
+        }
+    }
+
+    private void refuseMalformed(Throwable cause) {
+        keepAlive = false;
+        receiving = false;
+        state.invalidRequestCount++;
+        Failure failure = Failure.createInvalid(
+                cause instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.BAD_REQUEST,
+                "malformed HTTP request: " + cause.getMessage());
+        if (!replyPending) {
+            client.channel.close();
+        } else if (call != null) {
+            call.refuse(failure);
+        } else if (!replyStarted) {
+            writeReply(replies.encodeFailure(failure));
+        }
+    }
+
+    private void startRequest(HttpRequest request) {
+        boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
+        // A client that is refused instead of getting 100 Continue may or may not send its body.
+        boolean requestedKeepAlive = keepAlive;
+        keepAlive &= !awaitsContinue;
+        try {
+            if (!request.uri().equals(lastUri)) {
+                lastRoute = ModelRoute.parseUri(request.uri());
+                lastUri = request.uri();
+            }
+            if (lastRoute != null && lastRoute.action().equals("infer")) {
+                startInference(request, lastRoute);
+            } else {
+                answerMetadata(request, lastRoute);
+            }
+        } catch (InvalidInputException e) {
+            state.invalidRequestCount++;
+            writeReply(
+                    replies.encodeFailure(Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage()))));
+        }
+        if (awaitsContinue && !replyStarted) {
+            keepAlive = requestedKeepAlive;
+            client.channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+        }
+    }
+
+    private void startInference(HttpRequest request, ModelRoute route) {
+        if (!request.method().equals(HttpMethod.POST)) {
+            throw new InvalidInputException("inference takes POST, not " + request.method());
+        }
+        HttpHeaders headers = request.headers();
+        Compression compression = Compression.parseName(headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        int jsonBytes = parseJsonLength(headers.get(JSON_LENGTH_HEADER));
+        ModelSignature signature = jsonBytes == 0
+                ? state.backend.findSignature(route.modelName(), Metadata.toDigest(route.version()))
+                : null;
+        RestCall started = new RestCall(
+                new JsonCodec(route.modelName(), route.version(), jsonBytes, signature),
+                headers.get(HttpHeaderNames.AUTHORIZATION));
+        call = started;
+        started.startBody(
+                HttpUtil.isTransferEncodingChunked(request)
+                        ? FrontendCall.UNKNOWN_LENGTH
+                        : HttpUtil.getContentLength(request, 0L),
+                compression);
+    }
+
+    private static int parseJsonLength(@Nullable String text) {
+        try {
+            int length = text == null ? JsonCodec.WHOLE_BODY : Integer.parseUnsignedInt(text);
+            return text != null && length < 0 ? Integer.MAX_VALUE : length;
+        } catch (NumberFormatException e) {
+            throw new InvalidInputException(JSON_LENGTH_HEADER + " '" + text + "' is not a number of bytes", e);
+        }
+    }
+
+    private void answerMetadata(HttpRequest request, @Nullable ModelRoute route) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        if (route == null && !uri.rawPath().equals("/v2") && !uri.rawPath().equals("/v2/")) {
+            callEndpoints(request, uri);
+            return;
+        }
+        if (!request.method().equals(HttpMethod.GET) && !headOnly) {
+            throw new InvalidInputException(
+                    uri.rawPath() + " takes GET, not " + request.method() + "; inference is at /v2/models/NAME/infer");
+        }
+        Failure failure = route == null
+                ? state.clientKeys.checkAccess(authorization, null)
+                : Metadata.checkModel(state, authorization, route.modelName(), route.version());
+        if (failure != null) {
+            writeReply(replies.encodeFailure(failure));
+        } else if (route == null) {
+            writeReply(RestReplies.encodeServerMetadata());
+        } else if (route.action().isEmpty()) {
+            writeReply(
+                    RestReplies.encodeModelMetadata(Metadata.describeModel(state, route.modelName(), route.version())));
+        } else {
+            writeReply(RestReplies.encodeModelReadiness(
+                    route.modelName(),
+                    state.backend.isModelReady(route.modelName(), Metadata.toDigest(route.version()))));
+        }
+    }
+
+    private void callEndpoints(HttpRequest request, QueryStringDecoder uri) {
+        replyStarted = true;
+        endpoints
+                .handleCall(new HttpCall(
+                        request.method(),
+                        uri,
+                        request.headers(),
+                        ByteBuffer.allocate(0),
+                        TlsCredentials.findPeerRole(client.channel)))
+                .exceptionally(cause -> {
+                    LOG.error("HTTP handler failed", cause);
+                    return HttpReply.createError(500, "internal error: " + cause.getMessage());
+                })
+                .thenAcceptAsync(
+                        response -> {
+                            String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);
+                            writeReply(new Reply(
+                                    RestReplies.encodeHead(response.status().code(), contentType, ""),
+                                    ByteBufUtil.getBytes(response.content())));
+                            response.release();
+                        },
+                        state.loop);
+    }
+
+    private void writeReply(Reply reply) {
+        ByteBuf output = client.channel.alloc().ioBuffer(reply.head().length + reply.body().length + 64);
+        output.writeBytes(reply.head()).writeBytes(encodeLastHeaders("", reply.body().length));
+        sendReply(headOnly ? output : output.writeBytes(reply.body()));
+    }
+
+    private byte[] encodeLastHeaders(String firstHeader, int bodyBytes) {
+        keepAlive &= !state.draining;
+        String connectionHeader = !keepAlive ? "Connection: close\r\n" : http10 ? "Connection: keep-alive\r\n" : "";
+        return (firstHeader + connectionHeader + "Content-Length: " + bodyBytes + "\r\n\r\n").getBytes(US_ASCII);
+    }
+
+    private void sendReply(ByteBuf output) {
+        replyStarted = true;
+        client.channel.writeAndFlush(output).addListener(replyListener);
+    }
+
+    /** If the body is still arriving, it is discarded first, so that the client can read an early refusal. */
+    private void finishReply(ChannelFuture written) {
+        closeCall();
+        replyPending = false;
+        if (!written.isSuccess() || (!keepAlive && !receiving)) {
+            client.channel.close();
+        } else if (!decoding && actualReadableBytes() > 0) {
+            state.loop.execute(() -> {
+                client.setBlocked(false);
+                client.channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+            });
+        }
+    }
+
+    private void closeCall() {
+        if (call != null) {
+            call.close();
+            call = null;
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        closeCall();
+        super.channelInactive(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+            LOG.debug("closing a REST connection", cause);
+        } else {
+            LOG.error("closing a REST connection", cause);
+        }
+        context.close();
+    }
+
+    private void checkTimeouts(long nowNanos) {
+        if (call != null) {
+            call.checkTimeout(nowNanos);
+        }
+        long timeoutNanos = state.getIdleTimeoutNanos(false);
+        if (receiving || replyPending || actualReadableBytes() > 0) {
+            timeoutNanos = Math.min(timeoutNanos, FrontendState.getTransferTimeoutNanos(false));
+        }
+        if (active || call != null) {
+            active = false;
+            lastActiveNanos = nowNanos;
+        } else if (nowNanos - lastActiveNanos > timeoutNanos) {
+            client.channel.close();
+        }
+    }
+
+    private final class RestCall extends FrontendCall {
+        private final JsonCodec codec;
+
+        RestCall(JsonCodec codec, @Nullable String authorization) {
+            super(client, codec, authorization, Long.MAX_VALUE);
+            this.codec = codec;
+        }
+
+        @Override
+        int getReplyPrefixBytes() {
+            return RESULT_HEAD_BYTES;
+        }
+
+        @Override
+        void writeResult(ByteBuf reply) {
+            boolean binary = codec.getResultJsonBytes() != JsonCodec.WHOLE_BODY;
+            byte[] head = binary ? RestReplies.BINARY_RESULT_HEAD : RestReplies.JSON_RESULT_HEAD;
+            byte[] lastHeaders = encodeLastHeaders(
+                    binary ? JSON_LENGTH_HEADER + ": " + codec.getResultJsonBytes() + "\r\n" : "",
+                    reply.writerIndex() - RESULT_HEAD_BYTES);
+            int startIndex = RESULT_HEAD_BYTES - lastHeaders.length - head.length;
+            sendReply(reply.setBytes(startIndex, head)
+                    .setBytes(startIndex + head.length, lastHeaders)
+                    .readerIndex(startIndex));
+        }
+
+        @Override
+        void writeFailure(Failure failure) {
+            writeReply(replies.encodeFailure(failure));
+        }
+
+        @Override
+        void abortReply() {
+            client.channel.close();
+        }
+    }
+}

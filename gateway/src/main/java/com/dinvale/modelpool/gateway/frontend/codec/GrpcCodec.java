@@ -1,0 +1,273 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.inference.InferParameter;
+import com.dinvale.modelpool.api.proto.inference.InferTensorContents;
+import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelInferRequest.InferInputTensor;
+import com.dinvale.modelpool.api.proto.inference.ModelInferRequest.InferRequestedOutputTensor;
+import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
+import com.dinvale.modelpool.api.proto.inference.ModelInferResponse.InferOutputTensor;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** {@code ModelInferRequest} and {@code ModelInferResponse}. A result is typed or raw as its request was. */
+public final class GrpcCodec extends RequestCodec {
+    /** Bounds the time of {@link #readHead}. */
+    private static final int MAX_FIELD_COUNT = 4 * Limits.MAX_TENSOR_COUNT;
+
+    private static final int MAX_TIMEOUT_ENTRY_BYTES = 64;
+    private static final int MAP_KEY = 1;
+    private static final int MAP_VALUE = 2;
+
+    private boolean raw;
+
+    /** Returns the model name if it is the first field of {@code prefix}, as every protobuf library writes it; else "". */
+    public static String peekModelName(ByteBuf prefix) {
+        int length = prefix.readableBytes() < 2 ? -1 : prefix.getByte(1);
+        return length >= 0
+                        && length + 2 <= prefix.readableBytes()
+                        && prefix.getByte(0)
+                                == (ModelInferRequest.MODEL_NAME_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED)
+                ? prefix.toString(2, length, UTF_8)
+                : "";
+    }
+
+    @Override
+    public boolean isHeadSmall(int bodyBytes) {
+        return true;
+    }
+
+    @Override
+    public void readHead(ByteBuf body) {
+        ProtoReader request = new ProtoReader(body, 0, body.writerIndex());
+        for (int fieldCount = 1; request.readField(); fieldCount++) {
+            if (fieldCount > MAX_FIELD_COUNT) {
+                throw new TooLargeException("the request has more than " + MAX_FIELD_COUNT + " fields");
+            }
+            switch (request.getFieldNumber()) {
+                case ModelInferRequest.MODEL_NAME_FIELD_NUMBER -> modelName = request.getText("model_name");
+                case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> modelVersion = request.getText("model_version");
+                case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> {
+                    if (request.getValueLength() <= MAX_TIMEOUT_ENTRY_BYTES) {
+                        readParameter(request.getMessage());
+                    }
+                }
+                default -> {}
+            }
+        }
+    }
+
+    private void readParameter(ProtoReader entry) {
+        String key = "";
+        ProtoReader value = null;
+        while (entry.readField()) {
+            if (entry.getFieldNumber() == MAP_KEY) {
+                key = entry.getText("parameters");
+            } else if (entry.getFieldNumber() == MAP_VALUE) {
+                value = entry.getMessage();
+            }
+        }
+        while (key.equals("timeout") && value != null && value.readField()) {
+            switch (value.getFieldNumber()) {
+                case InferParameter.INT64_PARAM_FIELD_NUMBER -> setTimeoutMicros(value.getVarint());
+                case InferParameter.UINT64_PARAM_FIELD_NUMBER -> setTimeoutMicros(Math.max(0, value.getVarint()));
+                default -> throw createTimeoutError();
+            }
+        }
+    }
+
+    @Override
+    void readInputs(ByteBuf body, InputBatch batch) {
+        List<ProtoReader> inputs = new ArrayList<>(1);
+        int rawCount = 0;
+        for (ProtoReader request = new ProtoReader(body, 0, body.writerIndex()); request.readField(); ) {
+            switch (request.getFieldNumber()) {
+                case ModelInferRequest.ID_FIELD_NUMBER -> requestId = request.getText("id");
+                case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
+                    Limits.checkTensorCount("inputs", inputs.size());
+                    inputs.add(request.getMessage());
+                }
+                case ModelInferRequest.OUTPUTS_FIELD_NUMBER -> readRequestedOutput(request.getMessage());
+                case ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER -> rawCount++;
+                default -> {}
+            }
+        }
+        raw = rawCount > 0;
+        if (raw && rawCount != inputs.size()) {
+            throw new InvalidInputException(
+                    "'raw_input_contents' has " + rawCount + " entries, but 'inputs' has " + inputs.size());
+        }
+        ProtoReader rawContents = new ProtoReader(body, 0, body.writerIndex());
+        for (ProtoReader input : inputs) {
+            readInput(body, input, rawContents, batch);
+        }
+    }
+
+    private void readRequestedOutput(ProtoReader output) {
+        String name = "";
+        while (output.readField()) {
+            if (output.getFieldNumber() == InferRequestedOutputTensor.NAME_FIELD_NUMBER) {
+                name = output.getText("outputs.name");
+            }
+        }
+        addRequestedOutput(name);
+    }
+
+    private void readInput(ByteBuf body, ProtoReader input, ProtoReader rawContents, InputBatch batch) {
+        String name = "";
+        String dataTypeName = "";
+        long[] shape = {};
+        ProtoReader contents = null;
+        while (input.readField()) {
+            switch (input.getFieldNumber()) {
+                case InferInputTensor.NAME_FIELD_NUMBER -> name = input.getText("inputs.name");
+                case InferInputTensor.DATATYPE_FIELD_NUMBER -> dataTypeName = input.getText("inputs.datatype");
+                case InferInputTensor.SHAPE_FIELD_NUMBER -> {
+                    for (ProtoReader sizes = input.getVarints();
+                            sizes.hasRemaining() && shape.length <= Tensor.MAX_RANK; ) {
+                        shape = Arrays.copyOf(shape, shape.length + 1);
+                        shape[shape.length - 1] = sizes.readVarint();
+                    }
+                }
+                case InferInputTensor.CONTENTS_FIELD_NUMBER -> contents = input.getMessage();
+                default -> {}
+            }
+        }
+        DataType dataType = DataType.parseName(dataTypeName);
+        if (!raw) {
+            int startIndex = batch.getConversionBuffer().writerIndex();
+            while (contents != null && contents.readField()) {
+                convertContents(body, name, dataType, contents, batch);
+            }
+            batch.addConverted(name, dataType, shape, startIndex);
+            return;
+        }
+        if (contents != null && contents.hasRemaining()) {
+            throw new InvalidInputException("input '" + name + "' has both 'contents' and 'raw_input_contents'");
+        }
+        do {
+            rawContents.readField();
+        } while (rawContents.getFieldNumber() != ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER);
+        rawContents.checkWireType(WIRETYPE_LENGTH_DELIMITED);
+        batch.addRaw(name, dataType, shape, body, rawContents.getValueIndex(), rawContents.getValueLength());
+    }
+
+    private static void convertContents(
+            ByteBuf body, String name, DataType dataType, ProtoReader field, InputBatch batch) {
+        if (field.getFieldNumber() != getContentsField(dataType)) {
+            throw new InvalidInputException("input '" + name + "' of datatype " + dataType + " needs "
+                    + (getContentsField(dataType) == 0
+                            ? "'raw_input_contents'"
+                            : "'"
+                                    + InferTensorContents.getDescriptor()
+                                            .findFieldByNumber(getContentsField(dataType))
+                                            .getName()
+                                    + "'"));
+        }
+        switch (dataType) {
+            case BYTES -> {
+                int length = field.checkWireType(WIRETYPE_LENGTH_DELIMITED).getValueLength();
+                batch.getConversionBuffer().writeIntLE(length).writeBytes(body, field.getValueIndex(), length);
+            }
+            case FP32, FP64 -> {
+                if (field.getWireType() != WIRETYPE_LENGTH_DELIMITED) {
+                    field.checkWireType(dataType == DataType.FP32 ? WIRETYPE_FIXED32 : WIRETYPE_FIXED64);
+                }
+                batch.getConversionBuffer().writeBytes(body, field.getValueIndex(), field.getValueLength());
+            }
+            default -> {
+                for (ProtoReader values = field.getVarints(); values.hasRemaining(); ) {
+                    Elements.writeInteger(name, dataType, values.readVarint(), batch.getConversionBuffer());
+                }
+            }
+        }
+    }
+
+    /** Returns the field of {@code InferTensorContents} that holds {@code dataType}, or 0 if there is none. */
+    private static int getContentsField(DataType dataType) {
+        return switch (dataType) {
+            case BOOL -> InferTensorContents.BOOL_CONTENTS_FIELD_NUMBER;
+            case INT8, INT16, INT32 -> InferTensorContents.INT_CONTENTS_FIELD_NUMBER;
+            case INT64 -> InferTensorContents.INT64_CONTENTS_FIELD_NUMBER;
+            case UINT8, UINT16, UINT32 -> InferTensorContents.UINT_CONTENTS_FIELD_NUMBER;
+            case UINT64 -> InferTensorContents.UINT64_CONTENTS_FIELD_NUMBER;
+            case FP32 -> InferTensorContents.FP32_CONTENTS_FIELD_NUMBER;
+            case FP64 -> InferTensorContents.FP64_CONTENTS_FIELD_NUMBER;
+            case BYTES -> InferTensorContents.BYTES_CONTENTS_FIELD_NUMBER;
+            case FP16, BF16 -> 0;
+        };
+    }
+
+    @Override
+    void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target) {
+        ProtoWriter.writeText(target, ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
+        ProtoWriter.writeText(target, ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
+        ProtoWriter.writeText(target, ModelInferResponse.ID_FIELD_NUMBER, requestId);
+        int entryIndex = ProtoWriter.startField(target, ModelInferResponse.PARAMETERS_FIELD_NUMBER);
+        ProtoWriter.writeText(target, MAP_KEY, "digest");
+        int valueIndex = ProtoWriter.startField(target, MAP_VALUE);
+        ProtoWriter.writeText(target, InferParameter.STRING_PARAM_FIELD_NUMBER, digest);
+        ProtoWriter.endField(target, valueIndex);
+        ProtoWriter.endField(target, entryIndex);
+
+        boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.getDataType()) != 0);
+        for (Tensor output : outputs) {
+            int outputIndex = ProtoWriter.startField(target, ModelInferResponse.OUTPUTS_FIELD_NUMBER);
+            ProtoWriter.writeText(target, InferOutputTensor.NAME_FIELD_NUMBER, output.getName());
+            ProtoWriter.writeText(
+                    target,
+                    InferOutputTensor.DATATYPE_FIELD_NUMBER,
+                    output.getDataType().name());
+            for (long dimension : output.getShape()) {
+                ProtoWriter.writeVarint(target.writeByte(InferOutputTensor.SHAPE_FIELD_NUMBER << 3), dimension);
+            }
+            if (typed) {
+                int contentsIndex = ProtoWriter.startField(target, InferOutputTensor.CONTENTS_FIELD_NUMBER);
+                writeContents(output.getDataType(), output.getData(), target);
+                ProtoWriter.endField(target, contentsIndex);
+            }
+            ProtoWriter.endField(target, outputIndex);
+        }
+        for (int index = 0; !typed && index < outputs.size(); index++) {
+            writeBytes(
+                    target,
+                    ModelInferResponse.RAW_OUTPUT_CONTENTS_FIELD_NUMBER,
+                    outputs.get(index).getData());
+        }
+    }
+
+    private static void writeContents(DataType dataType, ByteBuffer data, ByteBuf target) {
+        int fieldNumber = getContentsField(dataType);
+        switch (dataType) {
+            case BYTES -> {
+                while (data.hasRemaining()) {
+                    writeBytes(target, fieldNumber, Elements.readBytes(data));
+                }
+            }
+            case FP32, FP64 -> writeBytes(target, fieldNumber, data);
+            default -> {
+                int startIndex = ProtoWriter.startField(target, fieldNumber);
+                while (data.hasRemaining()) {
+                    ProtoWriter.writeVarint(target, Elements.readInteger(dataType, data));
+                }
+                ProtoWriter.endField(target, startIndex);
+            }
+        }
+    }
+
+    private static void writeBytes(ByteBuf target, int fieldNumber, ByteBuffer value) {
+        ProtoWriter.writeFieldHeader(target, fieldNumber, value.remaining());
+        target.writeBytes(value);
+    }
+}

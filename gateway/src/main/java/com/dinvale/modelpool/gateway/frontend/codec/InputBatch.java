@@ -1,0 +1,97 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates input tensors and assembles their {@link TensorBatch}. Large contents are shared, not copied. */
+final class InputBatch implements AutoCloseable {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Entry(String name, byte[] header, ByteBuf source, int index, int length) {}
+
+    private final ByteBufAllocator allocator;
+    private final int bodyBytes;
+    private final List<Entry> entries = new ArrayList<>(1);
+    private @Nullable ByteBuf converted;
+    private long batchBytes = Integer.BYTES;
+
+    InputBatch(ByteBufAllocator allocator, int bodyBytes) {
+        this.allocator = allocator;
+        this.bodyBytes = bodyBytes;
+    }
+
+    /** Returns the buffer for contents that are converted to the raw encoding, after checking its size. */
+    ByteBuf getConversionBuffer() {
+        if (converted == null) {
+            converted = bodyBytes <= Limits.INLINE_BYTES
+                    ? allocator.directBuffer(bodyBytes)
+                    : allocator.compositeDirectBuffer(Integer.MAX_VALUE);
+        }
+        checkSize(converted.writerIndex());
+        return converted;
+    }
+
+    private static void checkSize(long byteCount) {
+        if (byteCount > Limits.MAX_REQUEST_BYTES) {
+            throw new TooLargeException(
+                    "the decoded tensors exceed the limit of " + Limits.MAX_REQUEST_BYTES + " bytes");
+        }
+    }
+
+    /** Adds a tensor whose contents were appended to the conversion buffer from {@code startIndex} on. */
+    void addConverted(String name, DataType dataType, long[] shape, int startIndex) {
+        ByteBuf source = getConversionBuffer();
+        addRaw(name, dataType, shape, source, startIndex, source.writerIndex() - startIndex);
+    }
+
+    void addRaw(String name, DataType dataType, long[] shape, ByteBuf source, int index, int length) {
+        Tensor.checkContents(name, dataType, shape, length, offset -> source.getIntLE(index + offset));
+        for (Entry entry : entries) {
+            if (entry.name().equals(name)) {
+                throw new InvalidInputException("input '" + name + "' appears twice");
+            }
+        }
+        byte[] header = TensorBatch.encodeHeader(name, dataType, shape, length);
+        entries.add(new Entry(name, header, source, index, length));
+        batchBytes += header.length + length;
+        checkSize(batchBytes);
+    }
+
+    /** Returns the batch, which the caller must release. */
+    ByteBuf assemble() {
+        if (entries.isEmpty()) {
+            throw new InvalidInputException("the request has no inputs");
+        }
+        if (batchBytes > Limits.INLINE_BYTES && batchBytes > bodyBytes / 2) {
+            CompositeByteBuf batch = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
+            batch.addComponent(true, Unpooled.buffer(Integer.BYTES).writeIntLE(entries.size()));
+            for (Entry entry : entries) {
+                batch.addComponents(
+                        true,
+                        Unpooled.wrappedBuffer(entry.header()),
+                        entry.source().retainedSlice(entry.index(), entry.length()));
+            }
+            return batch;
+        }
+        ByteBuf batch = allocator.directBuffer((int) batchBytes).writeIntLE(entries.size());
+        for (Entry entry : entries) {
+            batch.writeBytes(entry.header()).writeBytes(entry.source(), entry.index(), entry.length());
+        }
+        return batch;
+    }
+
+    @Override
+    public void close() {
+        if (converted != null) {
+            converted.release();
+        }
+    }
+}

@@ -1,0 +1,396 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.TensorSpec;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.core.util.JsonRecyclerPools;
+
+/**
+ * REST requests and results: JSON, optionally followed by binary tensors. The first pass reads everything but the
+ * {@code data} arrays, so keys may come in any order; the second, after admission, reads those.
+ */
+public final class JsonCodec extends RequestCodec {
+    /** Stands for a body without the header {@code Inference-Header-Content-Length}. */
+    public static final int WHOLE_BODY = -1;
+
+    /** Bounds the heap that one token takes. */
+    static final int MAX_STRING_LENGTH = 16 << 20;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(MAX_STRING_LENGTH)
+                    .maxNameLength(Limits.MAX_TEXT_BYTES)
+                    .build())
+            .build();
+
+    private static final class Input {
+        String name = "";
+
+        @Nullable
+        DataType dataType;
+
+        long @Nullable [] shape;
+        boolean hasData;
+        long binaryBytes = -1;
+        int convertedIndex;
+        int convertedBytes;
+    }
+
+    private final int requestJsonBytes;
+    private final @Nullable ModelSignature signature;
+    private final List<Input> inputs = new ArrayList<>(1);
+    private final Map<String, Boolean> binaryByOutput = new HashMap<>();
+    private boolean binaryByDefault;
+    private int resultJsonBytes = WHOLE_BODY;
+
+    /**
+     * @param requestJsonBytes the length of the JSON part, or {@link #WHOLE_BODY}
+     * @param signature describes the only input if {@code requestJsonBytes} is 0
+     */
+    public JsonCodec(String modelName, String modelVersion, int requestJsonBytes, @Nullable ModelSignature signature) {
+        this.modelName = modelName;
+        this.modelVersion = modelVersion;
+        this.requestJsonBytes = requestJsonBytes;
+        this.signature = signature;
+    }
+
+    public static JsonGenerator createGenerator(ByteBuf target) {
+        return FACTORY.createGenerator(ObjectWriteContext.empty(), (OutputStream) new ByteBufOutputStream(target));
+    }
+
+    /** Returns the length of the result's JSON part, or {@link #WHOLE_BODY} if it has no binary tensor. */
+    public int getResultJsonBytes() {
+        return resultJsonBytes;
+    }
+
+    private int getJsonBytes(int bodyBytes) {
+        return requestJsonBytes == WHOLE_BODY ? bodyBytes : requestJsonBytes;
+    }
+
+    @Override
+    public boolean isHeadSmall(int bodyBytes) {
+        return getJsonBytes(bodyBytes) <= Limits.INLINE_BYTES;
+    }
+
+    @Override
+    public void readHead(ByteBuf body) {
+        if (requestJsonBytes > body.readableBytes()) {
+            throw new InvalidInputException("Inference-Header-Content-Length is " + requestJsonBytes
+                    + ", but the body has " + body.readableBytes() + " bytes");
+        }
+        if (requestJsonBytes != 0) {
+            parseObject(body, this::readRequest);
+        }
+    }
+
+    private void parseObject(ByteBuf body, Consumer<JsonParser> reader) {
+        InputStream json = new ByteBufInputStream(body.slice(0, getJsonBytes(body.readableBytes())));
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
+            parser.nextToken();
+            checkToken(parser, JsonToken.START_OBJECT, "the body must be a JSON object");
+            reader.accept(parser);
+            if (parser.nextToken() != null) {
+                throw new InvalidInputException("the body continues after its JSON object");
+            }
+        } catch (JacksonException e) {
+            if (e instanceof StreamConstraintsException) {
+                throw new TooLargeException("the JSON body exceeds a limit: " + e.getOriginalMessage(), e);
+            }
+            throw new InvalidInputException("the body is not valid JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static void checkToken(JsonParser parser, JsonToken expected, String message) {
+        if (parser.currentToken() != expected) {
+            throw new InvalidInputException(message);
+        }
+    }
+
+    /** Moves to the next value of an object that is not null, and returns its key; returns null at the end. */
+    private static @Nullable String readKey(JsonParser parser) {
+        String key = parser.nextName();
+        while (key != null && parser.nextToken() == JsonToken.VALUE_NULL) {
+            key = parser.nextName();
+        }
+        return key;
+    }
+
+    private static String readText(JsonParser parser, String key) {
+        if (parser.currentToken() != JsonToken.VALUE_STRING || parser.getStringLength() > Limits.MAX_TEXT_BYTES) {
+            throw new InvalidInputException(
+                    "'" + key + "' must be a string of at most " + Limits.MAX_TEXT_BYTES + " characters");
+        }
+        return parser.getString();
+    }
+
+    private static long readSize(JsonParser parser, String key) {
+        if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT || parser.getLongValue() < 0) {
+            throw new InvalidInputException("'" + key + "' takes only non-negative integers");
+        }
+        return parser.getLongValue();
+    }
+
+    private static boolean readFlag(JsonParser parser, String key) {
+        if (!parser.currentToken().isBoolean()) {
+            throw new InvalidInputException("parameter '" + key + "' must be true or false");
+        }
+        return parser.getBooleanValue();
+    }
+
+    private void readRequest(JsonParser parser) {
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            switch (key) {
+                case "id" -> requestId = readText(parser, key);
+                case "parameters" -> readParameters(parser);
+                case "inputs" -> {
+                    checkToken(parser, JsonToken.START_ARRAY, "'inputs' must be an array");
+                    while (parser.nextToken() != JsonToken.END_ARRAY) {
+                        Limits.checkTensorCount(key, inputs.size());
+                        inputs.add(readInput(parser));
+                    }
+                }
+                case "outputs" -> {
+                    checkToken(parser, JsonToken.START_ARRAY, "'outputs' must be an array");
+                    while (parser.nextToken() != JsonToken.END_ARRAY) {
+                        readRequestedOutput(parser);
+                    }
+                }
+                default -> parser.skipChildren();
+            }
+        }
+    }
+
+    private void readParameters(JsonParser parser) {
+        checkToken(parser, JsonToken.START_OBJECT, "'parameters' must be an object");
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            switch (key) {
+                case "timeout" ->
+                    setTimeoutMicros(parser.currentToken() == JsonToken.VALUE_NUMBER_INT ? parser.getLongValue() : -1);
+                case "binary_data_output" -> binaryByDefault = readFlag(parser, key);
+                default -> parser.skipChildren();
+            }
+        }
+    }
+
+    /** Reads an object of parameters, and runs {@code reader} at the value of {@code name}. */
+    private static void readParameter(JsonParser parser, String name, Runnable reader) {
+        checkToken(parser, JsonToken.START_OBJECT, "'parameters' must be an object");
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            if (key.equals(name)) {
+                reader.run();
+            }
+            parser.skipChildren();
+        }
+    }
+
+    private static Input readInput(JsonParser parser) {
+        checkToken(parser, JsonToken.START_OBJECT, "each entry of 'inputs' must be an object");
+        Input input = new Input();
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            switch (key) {
+                case "name" -> input.name = readText(parser, key);
+                case "datatype" -> input.dataType = DataType.parseName(readText(parser, key));
+                case "shape" -> {
+                    checkToken(parser, JsonToken.START_ARRAY, "'shape' must be an array");
+                    long[] shape = {};
+                    while (parser.nextToken() != JsonToken.END_ARRAY) {
+                        shape = Arrays.copyOf(shape, Math.min(shape.length, Tensor.MAX_RANK) + 1);
+                        shape[shape.length - 1] = readSize(parser, key);
+                    }
+                    input.shape = shape;
+                }
+                case "parameters" ->
+                    readParameter(
+                            parser, "binary_data_size", () -> input.binaryBytes = readSize(parser, "binary_data_size"));
+                case "data" -> {
+                    checkToken(parser, JsonToken.START_ARRAY, "'data' must be an array");
+                    input.hasData = true;
+                    parser.skipChildren();
+                }
+                default -> parser.skipChildren();
+            }
+        }
+        return input;
+    }
+
+    private void readRequestedOutput(JsonParser parser) {
+        checkToken(parser, JsonToken.START_OBJECT, "each entry of 'outputs' must be an object");
+        String name = "";
+        List<Boolean> binaryFlags = new ArrayList<>(1);
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            switch (key) {
+                case "name" -> name = readText(parser, key);
+                case "parameters" ->
+                    readParameter(parser, "binary_data", () -> {
+                        binaryFlags.clear();
+                        binaryFlags.add(readFlag(parser, "binary_data"));
+                    });
+                default -> parser.skipChildren();
+            }
+        }
+        addRequestedOutput(name);
+        if (!binaryFlags.isEmpty()) {
+            binaryByOutput.put(name, binaryFlags.getFirst());
+        }
+    }
+
+    @Override
+    void readInputs(ByteBuf body, InputBatch batch) {
+        if (requestJsonBytes == 0) {
+            readRawBody(body, batch);
+            return;
+        }
+        for (Input input : inputs) {
+            if (input.hasData) {
+                parseObject(body, parser -> convertData(parser, batch));
+                break;
+            }
+        }
+        int binaryIndex = getJsonBytes(body.readableBytes());
+        for (Input input : inputs) {
+            if (input.dataType == null || input.shape == null || input.hasData == (input.binaryBytes >= 0)) {
+                throw new InvalidInputException("input '" + input.name
+                        + "' needs 'datatype', 'shape', and either 'data' or the parameter 'binary_data_size'");
+            }
+            if (input.hasData) {
+                batch.addRaw(
+                        input.name,
+                        input.dataType,
+                        input.shape,
+                        batch.getConversionBuffer(),
+                        input.convertedIndex,
+                        input.convertedBytes);
+            } else if (input.binaryBytes > body.writerIndex() - binaryIndex) {
+                throw new InvalidInputException(
+                        "'binary_data_size' of input '" + input.name + "' is " + input.binaryBytes + ", but only "
+                                + (body.writerIndex() - binaryIndex) + " bytes remain in the body");
+            } else {
+                batch.addRaw(input.name, input.dataType, input.shape, body, binaryIndex, (int) input.binaryBytes);
+                binaryIndex += (int) input.binaryBytes;
+            }
+        }
+        if (binaryIndex != body.writerIndex()) {
+            throw new InvalidInputException(
+                    (body.writerIndex() - binaryIndex) + " bytes of the body belong to no 'binary_data_size'");
+        }
+    }
+
+    /** The second pass, over a structure that the first has validated. */
+    private void convertData(JsonParser parser, InputBatch batch) {
+        int inputIndex = 0;
+        for (String key = readKey(parser); key != null; key = readKey(parser)) {
+            while (key.equals("inputs") && parser.nextToken() != JsonToken.END_ARRAY) {
+                Input input = inputs.get(inputIndex++);
+                for (String inputKey = readKey(parser); inputKey != null; inputKey = readKey(parser)) {
+                    if (inputKey.equals("data") && input.dataType != null) {
+                        input.convertedIndex = batch.getConversionBuffer().writerIndex();
+                        JsonElements.readArray(parser, input.name, input.dataType, batch);
+                        input.convertedBytes = batch.getConversionBuffer().writerIndex() - input.convertedIndex;
+                    }
+                    parser.skipChildren();
+                }
+            }
+            parser.skipChildren();
+        }
+    }
+
+    /** Reads a body without a JSON part, whose length determines the variable dimension of the model's only input. */
+    private void readRawBody(ByteBuf body, InputBatch batch) {
+        if (signature == null || signature.getInputsCount() != 1) {
+            throw new InvalidInputException(
+                    "a body without a JSON part needs a loaded model with exactly one input, which '" + modelName
+                            + "' is not");
+        }
+        binaryByDefault = true;
+        TensorSpec input = signature.getInputs(0);
+        DataType dataType = DataType.parseName(input.getDatatype());
+        if (dataType == DataType.BYTES) {
+            batch.getConversionBuffer().writeIntLE(body.readableBytes()).writeBytes(body, 0, body.readableBytes());
+            batch.addConverted(input.getName(), dataType, new long[] {1}, 0);
+            return;
+        }
+        if (input.getShapeList().stream().filter(size -> size < 0).count() > 1) {
+            throw new InvalidInputException("a body without a JSON part allows one variable dimension, but input '"
+                    + input.getName() + "' has shape " + input.getShapeList());
+        }
+        long sliceBytes = input.getShapeList().stream()
+                .filter(size -> size > 0)
+                .reduce((long) dataType.getElementBytes(), Math::multiplyExact);
+        long[] shape = input.getShapeList().stream()
+                .mapToLong(size -> size < 0 ? body.readableBytes() / sliceBytes : size)
+                .toArray();
+        batch.addRaw(input.getName(), dataType, shape, body, 0, body.readableBytes());
+    }
+
+    private boolean isBinary(Tensor output) {
+        return binaryByOutput.getOrDefault(output.getName(), binaryByDefault);
+    }
+
+    @Override
+    void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target) {
+        int startIndex = target.writerIndex();
+        try (JsonGenerator json = createGenerator(target)) {
+            json.writeStartObject()
+                    .writeStringProperty("model_name", modelName)
+                    .writeStringProperty("model_version", digest);
+            if (!requestId.isEmpty()) {
+                json.writeStringProperty("id", requestId);
+            }
+            json.writeObjectPropertyStart("parameters")
+                    .writeStringProperty("digest", digest)
+                    .writeEndObject();
+            json.writeArrayPropertyStart("outputs");
+            for (Tensor output : outputs) {
+                long[] shape = output.getShape();
+                json.writeStartObject()
+                        .writeStringProperty("name", output.getName())
+                        .writeStringProperty("datatype", output.getDataType().name());
+                json.writeName("shape").writeArray(shape, 0, shape.length);
+                if (isBinary(output)) {
+                    json.writeObjectPropertyStart("parameters")
+                            .writeNumberProperty("binary_data_size", output.getByteCount())
+                            .writeEndObject();
+                } else {
+                    JsonElements.writeArray(json.writeName("data"), output);
+                }
+                json.writeEndObject();
+            }
+            json.writeEndArray().writeEndObject();
+        }
+        int jsonBytes = target.writerIndex() - startIndex;
+        for (Tensor output : outputs) {
+            if (isBinary(output)) {
+                resultJsonBytes = jsonBytes;
+                target.writeBytes(output.getData());
+            }
+        }
+    }
+}

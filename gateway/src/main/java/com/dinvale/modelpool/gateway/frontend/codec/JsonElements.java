@@ -1,0 +1,141 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The {@code data} array of a tensor. NaN and the infinities are written as strings, and read quoted or bare. */
+final class JsonElements {
+    private JsonElements() {}
+
+    /** Converts the flat or nested array at the parser's token into the conversion buffer of {@code batch}. */
+    static void readArray(JsonParser parser, String name, DataType dataType, InputBatch batch) {
+        for (int depth = 1; depth > 0; ) {
+            JsonToken token = parser.nextToken();
+            if (token == JsonToken.START_ARRAY) {
+                depth++;
+            } else if (token == JsonToken.END_ARRAY) {
+                depth--;
+            } else if (!readElement(parser, name, dataType, batch.getConversionBuffer())) {
+                throw new InvalidInputException(
+                        "'data' of input '" + name + "' has an element that is not of datatype " + dataType
+                                + ", at offset " + parser.currentTokenLocation().getByteOffset());
+            }
+        }
+    }
+
+    private static boolean readElement(JsonParser parser, String name, DataType dataType, ByteBuf target) {
+        JsonToken token = parser.currentToken();
+        switch (dataType) {
+            case BYTES -> {
+                if (token != JsonToken.VALUE_STRING) {
+                    return false;
+                }
+                readText(parser, target);
+            }
+            case BOOL -> {
+                if (!token.isBoolean()) {
+                    return false;
+                }
+                target.writeBoolean(token == JsonToken.VALUE_TRUE);
+            }
+            case FP16, BF16, FP32, FP64 -> {
+                return readFloatingPoint(parser, name, dataType, target);
+            }
+            default -> {
+                if (token != JsonToken.VALUE_NUMBER_INT) {
+                    return false;
+                }
+                if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER || dataType == DataType.UINT64) {
+                    BigInteger value = parser.getBigIntegerValue();
+                    if (dataType != DataType.UINT64 || value.signum() < 0 || value.bitLength() > Long.SIZE) {
+                        throw Elements.createRangeError(name, dataType, value);
+                    }
+                    target.writeLongLE(value.longValue());
+                } else {
+                    Elements.writeInteger(name, dataType, parser.getLongValue(), target);
+                }
+            }
+        }
+        return true;
+    }
+
+    private static void readText(JsonParser parser, ByteBuf target) {
+        int startIndex = target.writeIntLE(0).writerIndex();
+        if (!(target instanceof CompositeByteBuf)) {
+            target.writeBytes(parser.getString().getBytes(UTF_8));
+        } else {
+            // Streams the text, so that a long one is never on the heap.
+            try (Writer writer = new OutputStreamWriter(new ByteBufOutputStream(target), UTF_8)) {
+                parser.readString(writer);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        target.setIntLE(startIndex - Integer.BYTES, target.writerIndex() - startIndex);
+    }
+
+    private static boolean readFloatingPoint(JsonParser parser, String name, DataType dataType, ByteBuf target) {
+        double value;
+        if (parser.currentToken().isNumeric()) {
+            value = dataType == DataType.FP64 ? parser.getDoubleValue() : parser.getFloatValue();
+        } else if (parser.currentToken() == JsonToken.VALUE_STRING && isNonFinite(parser.getString())) {
+            value = Double.parseDouble(parser.getString());
+        } else {
+            return false;
+        }
+        if (dataType == DataType.FP64) {
+            target.writeDoubleLE(value);
+        } else {
+            value = Elements.writeFloat(dataType, (float) value, target);
+        }
+        if (Double.isInfinite(value) && !isNonFinite(parser.getString())) {
+            throw Elements.createRangeError(name, dataType, parser.getString());
+        }
+        return true;
+    }
+
+    private static boolean isNonFinite(String text) {
+        return text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity");
+    }
+
+    static void writeArray(JsonGenerator generator, Tensor tensor) {
+        DataType dataType = tensor.getDataType();
+        generator.writeStartArray();
+        for (ByteBuffer data = tensor.getData(); data.hasRemaining(); ) {
+            switch (dataType) {
+                case BYTES -> writeText(generator, tensor.getName(), Unpooled.wrappedBuffer(Elements.readBytes(data)));
+                case BOOL -> generator.writeBoolean(data.get() != 0);
+                case FP16, BF16, FP32 -> generator.writeNumber(Elements.readFloat(dataType, data));
+                case FP64 -> generator.writeNumber(data.getDouble());
+                case UINT64 -> generator.writeNumber(Long.toUnsignedString(data.getLong()));
+                default -> generator.writeNumber(Elements.readInteger(dataType, data));
+            }
+        }
+        generator.writeEndArray();
+    }
+
+    private static void writeText(JsonGenerator generator, String name, ByteBuf element) {
+        if (element.readableBytes() > JsonCodec.MAX_STRING_LENGTH || !ByteBufUtil.isText(element, UTF_8)) {
+            throw new InvalidInputException("output '" + name + "' has an element that is not UTF-8 text of at most "
+                    + JsonCodec.MAX_STRING_LENGTH + " bytes; set the parameter 'binary_data_output'");
+        }
+        generator.writeUTF8String(ByteBufUtil.getBytes(element), 0, element.readableBytes());
+    }
+}

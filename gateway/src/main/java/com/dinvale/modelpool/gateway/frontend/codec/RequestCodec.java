@@ -1,0 +1,93 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire format of one inference request and its result. The methods are called in the order of their declaration,
+ * on any thread, and throw {@link InvalidInputException} for a request that is wrong. A body starts at index 0.
+ */
+public abstract class RequestCodec {
+    String modelName = "";
+    String modelVersion = "";
+    String requestId = "";
+    private long timeoutNanos = Long.MAX_VALUE;
+    private @Nullable Set<String> requestedOutputs;
+
+    /** Whether {@link #readHead} takes little time for a body of {@code bodyBytes}. */
+    public abstract boolean isHeadSmall(int bodyBytes);
+
+    /** Reads what admission needs, and skips the contents of tensors. */
+    public abstract void readHead(ByteBuf body);
+
+    /** Returns the input {@code TensorBatch}, which the caller must release. */
+    public final ByteBuf decodeInputs(ByteBuf body, ByteBufAllocator allocator) {
+        try (InputBatch batch = new InputBatch(allocator, body.readableBytes())) {
+            readInputs(body, batch);
+            return batch.assemble();
+        }
+    }
+
+    abstract void readInputs(ByteBuf body, InputBatch batch);
+
+    /** Appends the body of the response, with the requested ones of {@code outputs}, to {@code target}. */
+    public final void encodeResult(String digest, List<Tensor> outputs, ByteBuf target) {
+        if (requestedOutputs == null) {
+            writeOutputs(digest, outputs, target);
+            return;
+        }
+        List<Tensor> selected = new ArrayList<>(requestedOutputs.size());
+        for (String name : requestedOutputs) {
+            selected.add(outputs.stream()
+                    .filter(output -> output.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new InvalidInputException("model '" + modelName + "' has no output '" + name + "'; it has "
+                                    + outputs.stream().map(Tensor::getName).toList())));
+        }
+        writeOutputs(digest, selected, target);
+    }
+
+    abstract void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target);
+
+    final void addRequestedOutput(String name) {
+        if (requestedOutputs == null) {
+            requestedOutputs = new LinkedHashSet<>(2);
+        }
+        Limits.checkTensorCount("outputs", requestedOutputs.size());
+        requestedOutputs.add(name);
+    }
+
+    /** Applies the parameter {@code timeout}, in which 0 stands for the model's deadline. */
+    final void setTimeoutMicros(long timeoutMicros) {
+        if (timeoutMicros < 0) {
+            throw createTimeoutError();
+        }
+        timeoutNanos = timeoutMicros == 0 ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.toNanos(timeoutMicros);
+    }
+
+    static InvalidInputException createTimeoutError() {
+        return new InvalidInputException("parameter 'timeout' must be a non-negative integer number of microseconds");
+    }
+
+    public final String getModelName() {
+        return modelName;
+    }
+
+    public final String getModelVersion() {
+        return modelVersion;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if the request has no {@code timeout} parameter. */
+    public final long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+}
