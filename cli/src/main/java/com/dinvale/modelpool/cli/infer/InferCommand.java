@@ -1,0 +1,166 @@
+package com.dinvale.modelpool.cli.infer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.client.InferenceReply;
+import com.dinvale.modelpool.client.InferenceRequest;
+import com.dinvale.modelpool.client.ModelPoolClient;
+import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
+import com.dinvale.modelpool.gateway.frontend.codec.Limits;
+import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sends one request through the Java client. */
+@Command(name = "infer", description = "Send one inference request, and print the result as JSON.")
+public final class InferCommand implements Callable<Integer> {
+    static final class Input {
+        @Option(names = "--text", paramLabel = "TEXT", description = "The only element of a BYTES tensor.")
+        @Nullable
+        String text;
+
+        @Option(names = "--data-file", paramLabel = "FILE", description = "As --text, with the bytes of a file.")
+        @Nullable
+        Path dataFile;
+
+        @Option(
+                names = {"-f", "--request-file"},
+                paramLabel = "FILE",
+                description = "A request in the JSON format of the REST API.")
+        @Nullable
+        Path requestFile;
+    }
+
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(paramLabel = "MODEL", description = "Name of the model.")
+    String model = "";
+
+    @ArgGroup(multiplicity = "1")
+    Input input = new Input();
+
+    @Option(
+            names = "--input-name",
+            paramLabel = "NAME",
+            description = "Tensor name for --text and --data-file. Default: ${DEFAULT-VALUE}.")
+    String inputName = "input";
+
+    @Option(names = "--digest", paramLabel = "DIGEST", description = "Approved digest to use. Default: any.")
+    String digest = "";
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Timeout, if shorter than the model's deadline. Default: 30s.")
+    Duration timeout = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--gateway-addresses",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "gRPC addresses of the gateways.")
+    @Nullable
+    List<Address> gateways;
+
+    @Option(names = "--key-file", paramLabel = "FILE", description = "File with a client key, of mode 0600.")
+    @Nullable
+    Path keyFile;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY, null);
+        InferenceRequest request =
+                InferenceRequest.create(model, readInputs(codec), timeout).withVersion(digest);
+        try (ModelPoolClient client = createClient()) {
+            switch (client.infer(request)) {
+                case InferenceReply.Result result -> {
+                    ByteBuf json = Unpooled.buffer();
+                    codec.encodeResult(result.digest(), result.outputs(), json);
+                    System.out.writeBytes(ByteBufUtil.getBytes(json.writeByte('\n')));
+                    System.out.flush();
+                }
+                case InferenceReply.Overload overload -> throw createError(overload.failure());
+                case InferenceReply.Fallback fallback -> throw createError(fallback.failure());
+            }
+        }
+        return 0;
+    }
+
+    private static OperationFailedException createError(Failure failure) {
+        return new OperationFailedException(failure.reason().getOutcome().getHeaderValue() + ": " + failure.message()
+                + (failure.fallback().isEmpty() ? "" : " (fallback: " + failure.fallback() + ")"));
+    }
+
+    private List<Tensor> readInputs(RequestCodec codec) {
+        if (input.requestFile == null) {
+            byte[] element = input.dataFile != null
+                    ? readFile(input.dataFile)
+                    : Objects.requireNonNull(input.text).getBytes(UTF_8);
+            return List.of(Tensor.createBytes(inputName, element));
+        }
+        ByteBuf body = Unpooled.wrappedBuffer(readFile(input.requestFile));
+        codec.readHead(body);
+        ByteBuf batch = codec.decodeInputs(body, UnpooledByteBufAllocator.DEFAULT);
+        try {
+            return TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)));
+        } finally {
+            batch.release();
+        }
+    }
+
+    private static byte[] readFile(Path file) {
+        try (InputStream stream = Files.newInputStream(file)) {
+            byte[] contents = stream.readNBytes(Limits.MAX_REQUEST_BYTES + 1);
+            if (contents.length > Limits.MAX_REQUEST_BYTES) {
+                throw new InvalidInputException(file + " exceeds the limit of " + Limits.MAX_REQUEST_BYTES + " bytes");
+            }
+            return contents;
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    private ModelPoolClient createClient() {
+        ModelPoolClient.Builder builder = ModelPoolClient.builder(
+                gateways != null
+                        ? gateways
+                        : cluster.requireManifest("--gateway-addresses").selectNodes(NodeRole.GATEWAY).stream()
+                                .map(node -> Address.parseAddress(Objects.requireNonNull(node.grpc())))
+                                .toList());
+        Path authorityFile = cluster.findAuthorityFile();
+        if (authorityFile != null) {
+            builder.useTls(authorityFile);
+        }
+        if (keyFile != null) {
+            builder.setClientKey(SecretFiles.readToken(keyFile));
+        }
+        return builder.build();
+    }
+}
