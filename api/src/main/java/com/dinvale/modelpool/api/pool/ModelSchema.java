@@ -194,7 +194,7 @@ public final class ModelSchema {
             quota.put("burst", formatNumber(model.getQuotaBurst()));
         }
         entry.put("quota", quota);
-        if (model.getReserveSlots() > 0 || model.getReserveReplicas() > 0) {
+        if (model.getReserveSlots() != 0 || model.getReserveReplicas() != 0) {
             Map<String, Object> reserve = new LinkedHashMap<>();
             reserve.put("slots", formatNumber(model.getReserveSlots()));
             reserve.put("replicas", model.getReserveReplicas());

@@ -1,0 +1,49 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** A command that replaces the pool. */
+abstract class ChangeCommand extends AdminCommand {
+    private static final Duration TIMEOUT = Duration.ofSeconds(115);
+    private static final int MAX_PRINTED_CHANGES = 50;
+
+    @Option(names = "--dry-run", description = "Check the change and show it, without making it.")
+    boolean dryRun;
+
+    /** What a change may do beyond the ordinary, and its line in the history. */
+    record ChangeOptions(String summary, boolean prune, boolean reapprove) {}
+
+    final AdminReply sendChange(
+            AdminClient client, String path, String body, OptionalLong expectedRevision, ChangeOptions options) {
+        String query = "?dry_run=" + dryRun + "&prune=" + options.prune() + "&reapprove=" + options.reapprove()
+                + "&summary=" + encodeUriPart(options.summary());
+        Map<String, String> headers = expectedRevision.isPresent()
+                ? Map.of("If-Match", Long.toString(expectedRevision.getAsLong()))
+                : Map.of();
+        return client.sendRequest("PUT", path + query, body, headers, TIMEOUT);
+    }
+
+    final void printChange(JsonNode result) {
+        JsonNode changes = result.path("changes");
+        List<String> lines = new ArrayList<>(changes.valueStream()
+                .limit(MAX_PRINTED_CHANGES)
+                .map(JsonNode::asString)
+                .toList());
+        if (changes.size() > MAX_PRINTED_CHANGES) {
+            lines.add("... and " + (changes.size() - MAX_PRINTED_CHANGES) + " more");
+        }
+        String verdict = changes.isEmpty()
+                ? "No changes; the pool is at revision "
+                : dryRun ? "Dry run: the change is valid; the pool stays at revision " : "Acknowledged as revision ";
+        lines.add(verdict + result.path("revision").asLong() + ".");
+        printResult(result, String.join("\n", lines));
+    }
+}

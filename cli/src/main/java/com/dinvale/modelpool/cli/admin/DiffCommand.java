@@ -1,0 +1,42 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.api.pool.PoolDiff;
+import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Compares a pool file with the pool. */
+@Command(
+        name = "diff",
+        description =
+                "Show what a pool file would change. 'apply --dry-run' also checks it against the store and the workers.")
+public final class DiffCommand extends AdminCommand {
+    @Option(
+            names = {"-f", "--file"},
+            required = true,
+            paramLabel = "POOL_FILE",
+            description = "YAML or JSON; - is standard input.")
+    Path file = Path.of("");
+
+    @Override
+    void runCommand(AdminClient client) {
+        PoolFile proposed = PoolFile.readFile(file);
+        PoolFile current = GetCommand.fetchPool(client);
+        long revision = current.revision().orElseThrow();
+        if (proposed.revision().orElse(revision) != revision) {
+            System.err.println("modelpool: " + file + " has revision "
+                    + proposed.revision().getAsLong() + ", but the pool is at revision " + revision
+                    + "; 'apply' will refuse it");
+        }
+        List<String> changes = PoolDiff.describeChanges(current.models(), proposed.models());
+        printResult(
+                Map.of("revision", revision, "changes", changes),
+                changes.isEmpty()
+                        ? "No changes; the pool is at revision " + revision + "."
+                        : String.join("\n", changes));
+    }
+}

@@ -1,0 +1,123 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Backs the controllers' state up, and restores it. */
+@Command(
+        name = "snapshot",
+        description = "Save or restore a backup of the controllers' state.",
+        subcommands = {SnapshotCommand.Save.class, SnapshotCommand.Restore.class})
+public final class SnapshotCommand {
+    @Command(
+            name = "save",
+            description = "Save the pool, its history and the hashes of tokens and keys. Artifacts are not included.")
+    static final class Save extends AdminCommand {
+        @Parameters(paramLabel = "FILE")
+        Path file = Path.of("");
+
+        @Override
+        void runCommand(AdminClient client) {
+            JsonNode backup = client.getJson("/v1/snapshot");
+            SecretFiles.writeSecret(file, backup.toPrettyString() + "\n");
+            for (Path path : new Path[] {file, file.toAbsolutePath().resolveSibling(".")}) {
+                try (FileChannel channel = FileChannel.open(path)) {
+                    channel.force(true);
+                } catch (IOException e) {
+                    throw new OperationFailedException("cannot sync " + path + ": " + e, e);
+                }
+            }
+            long revision = backup.path("revision").asLong();
+            printResult(
+                    Map.of("revision", revision, "file", file.toString()),
+                    "Saved revision " + revision + " to " + file + ".");
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description =
+                    "Apply the models of a backup as an ordinary change; or with --force, restart controllers that have no quorum.")
+    static final class Restore extends ChangeCommand {
+        private static final long MAX_BACKUP_BYTES = 48 << 20;
+
+        @Parameters(
+                arity = "0..1",
+                paramLabel = "FILE",
+                description = "From 'snapshot save'. With --force and no file, the newest surviving log is used.")
+        @Nullable
+        Path file;
+
+        @Option(
+                names = "--force",
+                description =
+                        "Begin a new epoch with the controllers that answer. Changes that only the others hold are lost; make sure that those are stopped.")
+        boolean force;
+
+        @Option(
+                names = "--epoch",
+                paramLabel = "N",
+                description = "With --force: the lowest epoch to use, if nodes have seen a later one than the backup.")
+        long epoch;
+
+        @Option(names = "--prune", description = "Remove the models that the backup lacks (implied by --force).")
+        boolean prune;
+
+        @Option(names = "--reapprove", description = "Allow digests that were revoked after the backup.")
+        boolean reapprove;
+
+        @Override
+        void runCommand(AdminClient client) {
+            if (force && dryRun) {
+                throw new InvalidInputException("--force and --dry-run exclude each other");
+            }
+            if (force) {
+                JsonNode result = client.sendRequest(
+                                "POST",
+                                "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove,
+                                file == null ? null : readBackup(file))
+                        .requireSuccess();
+                printResult(
+                        result,
+                        "Epoch " + result.path("epoch").asLong() + " runs at revision "
+                                + result.path("revision").asLong() + " on " + formatCell(result.path("members"))
+                                + ". Add any other controller with 'modelpool members add'.");
+            } else if (file == null || epoch != 0) {
+                throw new InvalidInputException("without --force, FILE is required and --epoch is not allowed");
+            } else {
+                printChange(sendChange(
+                                client,
+                                "/v1/snapshot",
+                                readBackup(file),
+                                OptionalLong.empty(),
+                                new ChangeOptions("restore " + file.getFileName(), prune, reapprove))
+                        .requireSuccess());
+            }
+        }
+
+        private static String readBackup(Path file) {
+            try {
+                if (Files.size(file) == 0 || Files.size(file) > MAX_BACKUP_BYTES) {
+                    throw new InvalidInputException("backup " + file + " has " + Files.size(file)
+                            + " bytes; expected 1 to " + MAX_BACKUP_BYTES);
+                }
+                return Files.readString(file);
+            } catch (IOException e) {
+                throw new InvalidInputException("cannot read backup " + file + ": " + e, e);
+            }
+        }
+    }
+}

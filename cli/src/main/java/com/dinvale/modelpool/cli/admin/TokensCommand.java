@@ -1,0 +1,54 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Manages named admin tokens. */
+@Command(
+        name = "tokens",
+        description = "Create, list or revoke named admin tokens.",
+        subcommands = {TokensCommand.Create.class, TokensCommand.ListAll.class, TokensCommand.Revoke.class})
+public final class TokensCommand {
+    @Command(name = "create", description = "Create a token and print it. It cannot be shown again.")
+    static final class Create extends CreateSecretCommand {
+        @Parameters(paramLabel = "NAME", description = "Appears in the history as the author.")
+        String name = "";
+
+        @Option(
+                names = "--role",
+                paramLabel = "view|change",
+                description = "What the token may do (default: ${DEFAULT-VALUE}).")
+        String role = "view";
+
+        @Override
+        void runCommand(AdminClient client) {
+            createSecret(client, "/v1/tokens", Map.of("name", name, "role", role.toLowerCase(Locale.ROOT)), "token");
+        }
+    }
+
+    @Command(name = "list", description = "List the named tokens.")
+    static final class ListAll extends AdminCommand {
+        @Override
+        void runCommand(AdminClient client) {
+            printTable(client.getJson("/v1/tokens"), "tokens", "name", "role");
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token.")
+    static final class Revoke extends AdminCommand {
+        @Parameters(paramLabel = "NAME")
+        String name = "";
+
+        @Override
+        void runCommand(AdminClient client) {
+            printResult(
+                    client.sendRequest("DELETE", "/v1/tokens/" + encodeUriPart(name), null)
+                            .requireSuccess(),
+                    "Revoked token " + name + ".");
+        }
+    }
+}

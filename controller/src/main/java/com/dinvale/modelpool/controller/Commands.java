@@ -1,0 +1,64 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.PoolDiff;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Creates log entries. */
+public final class Commands {
+    /** A whole policy must fit one log entry. */
+    private static final int MAX_POLICY_BYTES = 12 << 20;
+
+    private static final int MAX_HISTORY_LINES = 20;
+    private static final int MAX_LINE_LENGTH = 300;
+
+    private Commands() {}
+
+    public static HistoryEntry.Builder createHistoryEntry(String author, String summary) {
+        return HistoryEntry.newBuilder()
+                .setTimeMillis(System.currentTimeMillis())
+                .setAuthor(author)
+                .setSummary(abbreviateLine(summary));
+    }
+
+    /** Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. */
+    public static StateCommand.@Nullable Builder createPolicyChange(
+            PolicySnapshot current, Policy changed, String author, String summary) {
+        Policy next = changed.toBuilder()
+                .setClusterId(current.getPolicy().getClusterId())
+                .setRevision(current.getRevision() + 1)
+                .build();
+        PolicyUpdate update = new PolicySnapshot(next).createUpdate(current);
+        if (update.getRemovedModelsCount() == 0
+                && update.getPolicy()
+                        .equals(current.getPolicy().toBuilder()
+                                .clearModels()
+                                .setRevision(next.getRevision())
+                                .build())) {
+            return null;
+        }
+        if (next.getSerializedSize()
+                > Math.max(MAX_POLICY_BYTES, current.getPolicy().getSerializedSize())) {
+            throw new ChangeRefusedException(
+                    "the policy would have " + next.getSerializedSize() + " bytes; the limit is " + MAX_POLICY_BYTES);
+        }
+        List<String> lines = PoolDiff.describeChanges(current.getPolicy().getModelsList(), next.getModelsList());
+        HistoryEntry.Builder entry = createHistoryEntry(author, summary);
+        lines.stream().limit(MAX_HISTORY_LINES).map(Commands::abbreviateLine).forEach(entry::addChanges);
+        if (lines.size() > MAX_HISTORY_LINES) {
+            entry.addChanges("... and " + (lines.size() - MAX_HISTORY_LINES) + " more");
+        }
+        return StateCommand.newBuilder().setPolicyUpdate(update).setHistory(entry);
+    }
+
+    private static String abbreviateLine(String line) {
+        return (line.length() > MAX_LINE_LENGTH ? line.substring(0, MAX_LINE_LENGTH) + "..." : line)
+                .replaceAll("\\p{Cc}", " ");
+    }
+}

@@ -1,0 +1,159 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.controller.admin.AdminServer;
+import com.dinvale.modelpool.controller.admin.ArtifactLookup;
+import com.dinvale.modelpool.controller.admin.CredentialRoutes;
+import com.dinvale.modelpool.controller.admin.LeaderEndpoint;
+import com.dinvale.modelpool.controller.admin.LeaderForwarder;
+import com.dinvale.modelpool.controller.admin.MemberRoutes;
+import com.dinvale.modelpool.controller.admin.PoolRoutes;
+import com.dinvale.modelpool.controller.admin.RootToken;
+import com.dinvale.modelpool.controller.fence.FenceService;
+import com.dinvale.modelpool.controller.raft.EpochOperations;
+import com.dinvale.modelpool.controller.raft.MemberSupervisor;
+import com.dinvale.modelpool.controller.raft.PeerNetwork;
+import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.controller.transfer.TrackerService;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.RunningNode;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.HttpServer;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import com.dinvale.modelpool.transport.link.LinkProtocol;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A controller: a Raft member with the admin API that, while it leads, also runs the services of its term. */
+public final class ControllerNode implements RunningNode {
+    private static final long LEADERSHIP_CHECK_NANOS = 20_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+    private final String id;
+    private final NodeLoop loop = new NodeLoop("controller");
+    /** For parsing and for calls that block; the limit on HTTP connections bounds its tasks. */
+    private final Executor adminExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final PeerNetwork network;
+    private final MemberSupervisor supervisor;
+    private final MemberRoutes memberRoutes;
+    private final ArtifactLookup artifacts;
+    private final ControllerMetrics metrics;
+    private volatile @Nullable LeaderTerm term;
+
+    /** Returns once the controller listens on its three ports. */
+    public ControllerNode(ControllerSettings settings) {
+        NodeSettings node = settings.node();
+        id = node.id();
+        RootToken rootToken = new RootToken(settings.adminTokenFile());
+        network = new PeerNetwork(node.security());
+        MemberStatus identity = MemberStatus.newBuilder()
+                .setId(id)
+                .setLinkAddress(node.getAdvertisedAddress(settings.linkPort()).toString())
+                .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
+                .build();
+        supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
+        memberRoutes = new MemberRoutes(new EpochOperations(supervisor), loop, adminExecutor);
+        artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
+        metrics = new ControllerMetrics(supervisor, () -> term);
+
+        LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
+        NodeEndpoints endpoints = new NodeEndpoints(
+                node.security(), () -> supervisor.getNotReadyCause().isEmpty(), metrics);
+        AdminServer adminServer = new AdminServer(
+                rootToken,
+                endpoints,
+                memberRoutes.createLocalRoutes(),
+                new LeaderForwarder(id, supervisor, network, leaderEndpoint),
+                supervisor,
+                adminExecutor,
+                metrics::recordAdminCall);
+        Transport transport = new Transport(loop, node.security());
+        network.listen(
+                node.getListenAddress(settings.raftPort()),
+                request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
+                        ? leaderEndpoint.handleForwarded(request.getBody())
+                        : supervisor.handleRequest(request));
+        LinkProtocol.createControl()
+                .listen(
+                        transport,
+                        node.getListenAddress(settings.linkPort()),
+                        () -> new NodeConnection(loop, this::handleHello));
+        HttpServer.listen(transport, node.getListenAddress(node.httpPort()), 3 * PoolFile.MAX_BYTES, adminServer);
+        loop.execute(() -> {
+            loop.scheduleRepeating(LEADERSHIP_CHECK_NANOS, this::checkLeadership);
+            loop.scheduleRepeating(SessionRegistry.TICK_NANOS, () -> {
+                LeaderTerm current = term;
+                if (current != null) {
+                    current.getSessions().onTick();
+                }
+            });
+        });
+        supervisor.start();
+    }
+
+    /** Ends and begins terms to match the Raft server, and returns the current one. */
+    private @Nullable LeaderTerm checkLeadership() {
+        LeaderTerm current = term;
+        if (current != null && current.isLeading()) {
+            current.refreshState();
+            return current;
+        }
+        if (current != null) {
+            LOG.info("no longer the leader of term {}", current.getTerm());
+            term = null;
+            current.endTerm(supervisor.getLeaderLinkAddress());
+        }
+        RaftMember member = supervisor.findMember();
+        long raftTerm = member == null ? 0 : member.getLeadingTerm();
+        if (member != null && raftTerm != 0) {
+            term = beginTerm(member, raftTerm);
+        }
+        return term;
+    }
+
+    private LeaderTerm beginTerm(RaftMember member, long raftTerm) {
+        LeaderTerm next = new LeaderTerm(id, member, raftTerm, loop, metrics);
+        LOG.info(
+                "leading term {} at revision {}",
+                next.getTerm(),
+                next.getPolicy().getRevision());
+        metrics.recordTermStart();
+        TrackerService tracker = new TrackerService(next);
+
+        next.startServices(new FenceService(next), List.of(tracker));
+        new PoolRoutes(next, artifacts, List::of, loop, adminExecutor).registerRoutes(next.getRoutes());
+        new CredentialRoutes(next).registerRoutes(next.getRoutes());
+        memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
+        return next;
+    }
+
+    private LeaderEndpoint.@Nullable Leader findLeader() {
+        LeaderTerm current = checkLeadership();
+        return current == null ? null : new LeaderEndpoint.Leader(current.getRoutes(), current);
+    }
+
+    private void handleHello(NodeConnection connection) {
+        LeaderTerm current = checkLeadership();
+        if (current == null) {
+            connection.redirectNode(supervisor.getLeaderLinkAddress(), "");
+        } else {
+            current.getSessions().admitNode(connection);
+        }
+    }
+
+    @Override
+    public void drainAndStop() {
+        supervisor.close();
+        loop.callAndWait(() -> checkLeadership() == null);
+        loop.close();
+        network.close();
+    }
+}

@@ -1,0 +1,23 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.transport.NodeSettings;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The settings of a controller.
+ *
+ * @param peers the Raft address of every controller, this one included, by id
+ * @param artifactFinder looks a digest up in the store; it blocks, and throws if the store is down
+ */
+public record ControllerSettings(
+        NodeSettings node,
+        int linkPort,
+        int raftPort,
+        Map<String, Address> peers,
+        Path adminTokenFile,
+        Function<String, Optional<ApprovedArtifact>> artifactFinder) {}

@@ -1,0 +1,226 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.controller.admin.AdminException;
+import com.dinvale.modelpool.controller.admin.RouteTable;
+import com.dinvale.modelpool.controller.fence.FenceService;
+import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** This controller's leadership for one Raft term: its writes, reads, sessions and services. Confined to the event loop. */
+final class LeaderTerm implements LeaderContext, StateWriter {
+    private static final long FENCE_TIMEOUT_NANOS = 8_000_000_000L;
+    private static final int MAX_QUEUED_WRITES = 1024;
+
+    private final String leaderId;
+    private final RaftMember member;
+    private final long raftTerm;
+    private final NodeLoop loop;
+    private final ControllerMetrics metrics;
+    private final RouteTable routes = new RouteTable();
+    private final List<LeaderService> services = new ArrayList<>();
+    private final SessionRegistry sessions;
+    private final Set<Consumer<Throwable>> failureHandlers = new LinkedHashSet<>();
+    private Function<Long, CompletableFuture<Void>> fence = _ -> new CompletableFuture<>();
+    private ReplicatedState state;
+    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+    private int queuedWriteCount;
+    private boolean closed;
+
+    LeaderTerm(String leaderId, RaftMember member, long raftTerm, NodeLoop loop, ControllerMetrics metrics) {
+        this.leaderId = leaderId;
+        this.member = member;
+        this.raftTerm = raftTerm;
+        this.loop = loop;
+        this.metrics = metrics;
+        state = member.getState();
+        sessions = new SessionRegistry(this, services, state.policy());
+    }
+
+    void startServices(FenceService fenceService, List<LeaderService> otherServices) {
+        fence = fenceService::awaitAcknowledgement;
+        services.add(fenceService);
+        services.addAll(otherServices);
+        services.forEach(service -> service.registerRoutes(routes));
+        sessions.notifyServices(service -> service.onPolicy(state.policy()));
+    }
+
+    SessionRegistry getSessions() {
+        return sessions;
+    }
+
+    RouteTable getRoutes() {
+        return routes;
+    }
+
+    boolean isLeading() {
+        return !closed && member.getLeadingTerm() == raftTerm;
+    }
+
+    /** Takes over what the state machine has applied, which includes writes whose outcome was unknown. */
+    void refreshState() {
+        long previousRevision = state.policy().getRevision();
+        state = member.getState();
+        if (state.policy().getRevision() != previousRevision) {
+            sessions.publishPolicy(state.policy());
+        }
+    }
+
+    void endTerm(String nextLeaderAddress) {
+        closed = true;
+        sessions.notifyServices(LeaderService::close);
+        sessions.redirectAll(nextLeaderAddress);
+        List.copyOf(failureHandlers).forEach(handler -> handler.accept(createEndedFailure()));
+    }
+
+    private OperationFailedException createEndedFailure() {
+        return new OperationFailedException(leaderId + " is no longer the leader");
+    }
+
+    /** Returns a future that completes on the loop with {@code operation}, or fails when the term ends. */
+    private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
+        if (closed) {
+            return CompletableFuture.failedFuture(createEndedFailure());
+        }
+        CompletableFuture<T> tracked = new CompletableFuture<>();
+        Consumer<Throwable> failureHandler = tracked::completeExceptionally;
+        failureHandlers.add(failureHandler);
+        tracked.whenComplete((_, _) -> failureHandlers.remove(failureHandler));
+        operation.whenCompleteAsync(
+                (result, failure) -> {
+                    if (failure == null) {
+                        tracked.complete(result);
+                    } else {
+                        tracked.completeExceptionally(Futures.unwrapFailure(failure));
+                    }
+                },
+                loop);
+        return tracked;
+    }
+
+    @Override
+    public ReplicatedState getState() {
+        return state;
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> readState() {
+        return trackOperation(member.confirmLeadership(raftTerm)).thenApply(_ -> {
+            refreshState();
+            if (state.message().hasSuccessor()) {
+                throw createEndedFailure();
+            }
+            return state;
+        });
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> commitChange(
+            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        if (queuedWriteCount >= MAX_QUEUED_WRITES) {
+            return CompletableFuture.failedFuture(
+                    new AdminException(503, MAX_QUEUED_WRITES + " changes are already waiting; this one was not made"));
+        }
+        queuedWriteCount++;
+        CompletableFuture<ReplicatedState> write = lastWrite.thenComposeAsync(_ -> runWrite(decision), loop);
+        lastWrite = write.handle((_, _) -> queuedWriteCount--);
+        return write;
+    }
+
+    private CompletableFuture<ReplicatedState> runWrite(
+            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        if (closed) {
+            throw createEndedFailure();
+        }
+        StateCommand.Builder command = decision.apply(state);
+        if (command == null) {
+            return CompletableFuture.completedFuture(state);
+        }
+        long startNanos = loop.getNanos();
+        return trackOperation(member.commitCommand(command.setTerm(raftTerm))).thenApply(_ -> {
+            metrics.recordCommit(loop.getNanos() - startNanos);
+            refreshState();
+            return state;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitAcknowledgement(long revision) {
+        CompletableFuture<Void> acknowledged =
+                trackOperation(closed ? new CompletableFuture<>() : fence.apply(revision));
+        Scheduler.Timer timer = loop.schedule(
+                FENCE_TIMEOUT_NANOS,
+                () -> acknowledged.completeExceptionally(
+                        new AdminException(
+                                503,
+                                "revision " + revision
+                                        + " is committed, but too few gateways have confirmed it; repeat the request, and see 'modelpool gateways'")));
+        acknowledged.whenComplete((_, _) -> timer.cancel());
+        return acknowledged;
+    }
+
+    @Override
+    public long getTerm() {
+        return member.getGroup().getEpoch() << ReplicatedState.EPOCH_SHIFT | raftTerm;
+    }
+
+    @Override
+    public String getLeaderId() {
+        return leaderId;
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+        return loop;
+    }
+
+    @Override
+    public PolicySnapshot getPolicy() {
+        return state.policy();
+    }
+
+    @Override
+    public CompletableFuture<PolicySnapshot> readLinearizable() {
+        return readState().thenApply(ReplicatedState::policy);
+    }
+
+    @Override
+    public CompletableFuture<PolicySnapshot> updatePolicy(String author, String summary, UnaryOperator<Policy> change) {
+        return commitChange(newest -> Commands.createPolicyChange(
+                        newest.policy(), change.apply(newest.policy().getPolicy()), author, summary))
+                .thenApply(ReplicatedState::policy);
+    }
+
+    @Override
+    public long getLastRevokingRevision() {
+        return state.message().getLastRevokingRevision();
+    }
+
+    @Override
+    public long getFencedRevision() {
+        return state.message().getFencedRevision();
+    }
+
+    @Override
+    public CompletableFuture<Void> commitFencedRevision(long revision) {
+        return commitChange(newest -> newest.message().getFencedRevision() >= revision
+                        ? null
+                        : StateCommand.newBuilder().setFencedRevision(revision))
+                .thenAccept(_ -> {});
+    }
+}

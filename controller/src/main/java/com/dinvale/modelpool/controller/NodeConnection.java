@@ -1,0 +1,151 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Redirect;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The link from one worker or gateway. It becomes a session when the leader welcomes it. */
+final class NodeConnection implements NodeSession, LinkListener<NodeMessage, ControllerMessage> {
+    private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
+    /** Leaves room for the period of {@link #maintainSession} within {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
+    private static final long HEARTBEAT_NANOS = 350_000_000;
+
+    private static final long RESEND_NANOS = 1_000_000_000;
+
+    private final Scheduler scheduler;
+    private final Consumer<NodeConnection> helloHandler;
+    private @Nullable Link<ControllerMessage> link;
+    private Scheduler.Timer helloTimer = () -> {};
+    private @Nullable SessionRegistry registry;
+    private NodeHello hello = NodeHello.getDefaultInstance();
+    private long policyRevision;
+    private long sentRevision;
+    private long policySentNanos;
+    private long lastMessageNanos;
+    private long lastSendNanos;
+    private int silentTickCount;
+
+    /** {@code helloHandler} must call {@link #beginSession} or {@link #redirectNode}. */
+    NodeConnection(Scheduler scheduler, Consumer<NodeConnection> helloHandler) {
+        this.scheduler = scheduler;
+        this.helloHandler = helloHandler;
+    }
+
+    @Override
+    public void onOpened(Link<ControllerMessage> opened) {
+        link = opened;
+        helloTimer = scheduler.schedule(HELLO_TIMEOUT_NANOS, this::close);
+    }
+
+    @Override
+    public void onMessage(NodeMessage message, ByteBuf payload) {
+        lastMessageNanos = scheduler.getNanos();
+        silentTickCount = 0;
+        policyRevision = message.getPolicyRevision();
+        if (registry != null) {
+            registry.deliverMessage(this, message);
+            return;
+        }
+        helloTimer.cancel();
+        hello = message.getHello();
+        NodeRole certifiedRole = link == null ? null : TlsCredentials.findPeerRole(link.getChannel());
+        if (hello.getNodeId().isEmpty() || hello.getRoleCase() == NodeHello.RoleCase.ROLE_NOT_SET) {
+            redirectNode("", "the first message must be a hello with an id and a role");
+        } else if (certifiedRole != null && certifiedRole != getRole()) {
+            redirectNode(
+                    "",
+                    "the node is a " + getRole().getLabel() + ", but its certificate is for a "
+                            + certifiedRole.getLabel());
+        } else {
+            helloHandler.accept(this);
+        }
+    }
+
+    @Override
+    public void onClosed(String cause) {
+        helloTimer.cancel();
+        link = null;
+        if (registry != null) {
+            registry.removeSession(this);
+        }
+    }
+
+    void beginSession(SessionRegistry owner) {
+        registry = owner;
+    }
+
+    void redirectNode(String leaderAddress, String errorMessage) {
+        send(ControllerMessage.newBuilder()
+                .setRedirect(
+                        Redirect.newBuilder().setLeaderAddress(leaderAddress).setErrorMessage(errorMessage))
+                .build());
+        close();
+    }
+
+    /** Sends the current policy, unless the node has it or it is on its way. */
+    void sendPolicy(PolicyPublisher publisher) {
+        long baseRevision = Math.max(sentRevision, policyRevision);
+        if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
+            link.sendFrame(publisher.getUpdateFrame(baseRevision));
+            sentRevision = publisher.getPolicy().getRevision();
+            policySentNanos = scheduler.getNanos();
+        }
+    }
+
+    /** Sends what is due, and returns for how many calls the node has been silent. */
+    int maintainSession(PolicyPublisher publisher) {
+        if (link != null && link.getPendingBytes() > 0) {
+            policySentNanos = scheduler.getNanos();
+        } else if (policyRevision < sentRevision && lastMessageNanos - policySentNanos > RESEND_NANOS) {
+            // A gateway has relayed a revision in between, so the difference did not fit.
+            sentRevision = 0;
+            sendPolicy(publisher);
+        } else if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
+            send(ControllerMessage.getDefaultInstance());
+        }
+        return ++silentTickCount;
+    }
+
+    NodeRole getRole() {
+        return hello.hasGateway() ? NodeRole.GATEWAY : NodeRole.WORKER;
+    }
+
+    @Override
+    public NodeHello getHello() {
+        return hello;
+    }
+
+    @Override
+    public long getPolicyRevision() {
+        return policyRevision;
+    }
+
+    @Override
+    public long getLastMessageNanos() {
+        return lastMessageNanos;
+    }
+
+    @Override
+    public void send(ControllerMessage message) {
+        if (link != null) {
+            link.send(message);
+            lastSendNanos = scheduler.getNanos();
+        }
+    }
+
+    @Override
+    public void close() {
+        if (link != null) {
+            link.close();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package com.dinvale.modelpool.controller;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sessions of one term. It keeps their policy current and passes their events to the services. */
+final class SessionRegistry {
+    static final long TICK_NANOS = 100_000_000;
+
+    /** Counted in ticks, so that a pause of this process closes no session. */
+    private static final int SILENCE_TIMEOUT_TICKS = 300;
+
+    private static final long DUPLICATE_ID_NANOS = 750_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(SessionRegistry.class);
+
+    private final Map<String, NodeConnection> sessions = new LinkedHashMap<>();
+    private final LeaderContext context;
+    private final List<LeaderService> services;
+    private final PolicyPublisher publisher;
+    private int gatewayCount;
+
+    SessionRegistry(LeaderContext context, List<LeaderService> services, PolicySnapshot policy) {
+        this.context = context;
+        this.services = services;
+        publisher = new PolicyPublisher(policy);
+    }
+
+    void admitNode(NodeConnection connection) {
+        String refusal = getRefusal(connection);
+        if (!refusal.isEmpty()) {
+            connection.redirectNode("", refusal);
+            return;
+        }
+        NodeConnection previous = sessions.get(connection.getHello().getNodeId());
+        if (previous != null) {
+            previous.close();
+            removeSession(previous);
+        }
+        sessions.put(connection.getHello().getNodeId(), connection);
+        gatewayCount += connection.getRole() == NodeRole.GATEWAY ? 1 : 0;
+        connection.beginSession(this);
+        connection.send(ControllerMessage.newBuilder()
+                .setWelcome(
+                        Welcome.newBuilder().setLeaderId(context.getLeaderId()).setTerm(context.getTerm()))
+                .build());
+        connection.sendPolicy(publisher);
+        notifyServices(service -> service.onSessionOpened(connection));
+    }
+
+    /** Returns why the node cannot have a session; empty if it can. */
+    private String getRefusal(NodeConnection connection) {
+        NodeHello hello = connection.getHello();
+        PolicySnapshot policy = publisher.getPolicy();
+        if (!hello.getClusterId().isEmpty()
+                && !hello.getClusterId().equals(policy.getPolicy().getClusterId())) {
+            return "the node belongs to cluster " + hello.getClusterId() + ", and the controllers to cluster "
+                    + policy.getPolicy().getClusterId()
+                    + "; restore the controllers from a backup, or restart the node to join them";
+        }
+        // Either a newer leader has been elected, or the controllers have been restored to too low an epoch.
+        if (connection.getPolicyRevision() > policy.getRevision()) {
+            return "the node has revision " + connection.getPolicyRevision() + ", and " + context.getLeaderId()
+                    + " only " + policy.getRevision()
+                    + "; if this persists, run: modelpool snapshot restore --force --epoch "
+                    + ((connection.getPolicyRevision() >> ReplicatedState.EPOCH_SHIFT) + 1);
+        }
+        NodeConnection previous = sessions.get(hello.getNodeId());
+        if (previous != null
+                && previous.getHello().getIncarnation() != hello.getIncarnation()
+                && context.getScheduler().getNanos() - previous.getLastMessageNanos() < DUPLICATE_ID_NANOS) {
+            return "another live process has the id " + hello.getNodeId();
+        }
+        return "";
+    }
+
+    void deliverMessage(NodeConnection session, NodeMessage message) {
+        if (isCurrent(session)) {
+            notifyServices(service -> service.onMessage(session, message));
+        }
+    }
+
+    void removeSession(NodeConnection session) {
+        if (sessions.remove(session.getHello().getNodeId(), session)) {
+            gatewayCount -= session.getRole() == NodeRole.GATEWAY ? 1 : 0;
+            notifyServices(service -> service.onSessionClosed(session));
+        }
+    }
+
+    private boolean isCurrent(NodeConnection session) {
+        return session.equals(sessions.get(session.getHello().getNodeId()));
+    }
+
+    /** Gateways go first, because the acknowledgement waits for them. */
+    void publishPolicy(PolicySnapshot policy) {
+        publisher.setPolicy(policy);
+        sessions.values().stream()
+                .filter(session -> session.getRole() == NodeRole.GATEWAY)
+                .forEach(session -> session.sendPolicy(publisher));
+        sessions.values().forEach(session -> session.sendPolicy(publisher));
+        notifyServices(service -> service.onPolicy(policy));
+    }
+
+    void onTick() {
+        for (NodeConnection session : sessions.values()) {
+            if (session.maintainSession(publisher) > SILENCE_TIMEOUT_TICKS) {
+                session.close();
+            }
+        }
+    }
+
+    int getSessionCount(NodeRole role) {
+        return role == NodeRole.GATEWAY ? gatewayCount : sessions.size() - gatewayCount;
+    }
+
+    /** Ends every session, without telling the services. */
+    void redirectAll(String leaderAddress) {
+        sessions.values().forEach(session -> session.redirectNode(leaderAddress, ""));
+        sessions.clear();
+        publisher.releaseFrames();
+    }
+
+    /** One service's failure must not keep an event from the others. */
+    void notifyServices(Consumer<LeaderService> event) {
+        for (LeaderService service : services) {
+            try {
+                event.accept(service);
+            } catch (RuntimeException e) {
+                LOG.error("{} failed", service.getClass().getSimpleName(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The content of a backup file. Only {@code epoch} and {@code state} are restored, under the checksum.
+ *
+ * @param epoch of the group that the backup was taken from
+ */
+record Backup(long epoch, ReplicatedState state) {
+    Map<String, Object> formatTree() {
+        byte[] bytes = state.message().toByteArray();
+        Map<String, Object> tree = new LinkedHashMap<>();
+        tree.put("format_version", ReplicatedState.FORMAT_VERSION);
+        tree.put("cluster_id", state.policy().getPolicy().getClusterId());
+        tree.put("epoch", epoch);
+        tree.put("revision", state.policy().getRevision());
+        tree.put("checksum", computeChecksum(bytes));
+        tree.put("state", Base64.getEncoder().encodeToString(bytes));
+        return tree;
+    }
+
+    static Backup parseTree(JsonNode tree) {
+        if (tree.path("format_version").asInt(0) != ReplicatedState.FORMAT_VERSION) {
+            throw new InvalidInputException("the backup's format_version is not " + ReplicatedState.FORMAT_VERSION
+                    + "; expected a file from 'modelpool snapshot save'");
+        }
+        try {
+            byte[] bytes = Base64.getDecoder().decode(tree.path("state").stringValue(""));
+            if (!computeChecksum(bytes).equals(tree.path("checksum").stringValue(""))) {
+                throw new InvalidInputException("the backup's state does not match its checksum");
+            }
+            return new Backup(
+                    tree.path("epoch").asLong(0), ReplicatedState.parseState(ControllerState.parseFrom(bytes)));
+        } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+            throw new InvalidInputException("the backup's state is malformed: " + e.getMessage(), e);
+        }
+    }
+
+    private static String computeChecksum(byte[] bytes) {
+        return Digests.formatDigest(Digests.createSha256().digest(bytes));
+    }
+}

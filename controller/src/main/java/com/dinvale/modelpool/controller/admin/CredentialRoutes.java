@@ -1,0 +1,181 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.AdminToken;
+import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.controller.Commands;
+import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import tools.jackson.databind.JsonNode;
+
+/** Named admin tokens and client keys. A secret appears only in the reply that creates it; the state has its hash. */
+public final class CredentialRoutes {
+    private static final int MAX_CREDENTIALS = 1000;
+
+    private final StateWriter writer;
+
+    record TokenView(String name, String role) {}
+
+    record KeyView(String name, List<String> models) {}
+
+    public CredentialRoutes(StateWriter writer) {
+        this.writer = writer;
+    }
+
+    public void registerRoutes(AdminRoutes routes) {
+        routes.addRoute(
+                "GET",
+                "/v1/tokens",
+                _ -> CompletableFuture.completedFuture(Map.of(
+                        "tokens",
+                        writer.getState().message().getAdminTokensList().stream()
+                                .map(token -> new TokenView(token.getName(), token.getMayChange() ? "change" : "view"))
+                                .toList())));
+        routes.addRoute("POST", "/v1/tokens", this::createToken);
+        routes.addRoute("DELETE", "/v1/tokens/{name}", this::revokeToken);
+        routes.addRoute(
+                "GET",
+                "/v1/keys",
+                _ -> CompletableFuture.completedFuture(Map.of(
+                        "keys",
+                        writer.getState().policy().getPolicy().getClientKeysList().stream()
+                                .map(key -> new KeyView(key.getName(), List.copyOf(key.getModelsList())))
+                                .toList())));
+        routes.addRoute("POST", "/v1/keys", this::createKey);
+        routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
+    }
+
+    private CompletableFuture<?> createToken(AdminRequest request) {
+        JsonNode body = request.parseBody();
+        String name = parseName("name", body.path("name"));
+        String role = body.path("role").stringValue("");
+        if (!role.equals("view") && !role.equals("change")) {
+            throw new InvalidInputException(
+                    "role is " + describeValue(body.path("role")) + "; expected view or change");
+        }
+        if (name.equals(RootToken.NAME)) {
+            throw new ChangeRefusedException("the name '" + name + "' is that of the token in --admin-token-file");
+        }
+        String secret = SecretFiles.generateToken();
+        return writer.commitChange(state -> {
+                    checkNewName(
+                            "token",
+                            name,
+                            state.message().getAdminTokensList().stream()
+                                    .map(AdminToken::getName)
+                                    .toList());
+                    return StateCommand.newBuilder()
+                            .addAddedTokens(AdminToken.newBuilder()
+                                    .setName(name)
+                                    .setMayChange(role.equals("change"))
+                                    .setTokenSha256(RootToken.hashSecret(secret)))
+                            .setHistory(Commands.createHistoryEntry(
+                                    request.author(), "create token " + name + " with role " + role));
+                })
+                .thenApply(_ -> Map.of("name", name, "role", role, "token", secret));
+    }
+
+    private CompletableFuture<?> revokeToken(AdminRequest request) {
+        String name = request.getParameter("name");
+        return writer.commitChange(state -> {
+                    if (state.message().getAdminTokensList().stream()
+                            .noneMatch(token -> token.getName().equals(name))) {
+                        throw new AdminException(404, "there is no token '" + name + "'");
+                    }
+                    return StateCommand.newBuilder()
+                            .addRemovedTokens(name)
+                            .setHistory(Commands.createHistoryEntry(request.author(), "revoke token " + name));
+                })
+                .thenApply(_ -> Map.of("name", name));
+    }
+
+    private CompletableFuture<?> createKey(AdminRequest request) {
+        JsonNode body = request.parseBody();
+        String name = parseName("name", body.path("name"));
+        if (!body.path("models").isArray() || body.path("models").isEmpty()) {
+            throw new InvalidInputException("models must be a list of model names, or [\"*\"] for every model");
+        }
+        List<String> models = body.path("models")
+                .valueStream()
+                .map(model -> model.stringValue("").equals("*") ? "*" : parseName("models", model))
+                .distinct()
+                .toList();
+        String secret = SecretFiles.generateToken();
+        return changeKeys(request, "create key " + name + " for " + models, policy -> {
+                    checkNewName(
+                            "key",
+                            name,
+                            policy.getClientKeysList().stream()
+                                    .map(ClientKey::getName)
+                                    .toList());
+                    return policy.toBuilder()
+                            .addClientKeys(ClientKey.newBuilder()
+                                    .setName(name)
+                                    .setKeySha256(RootToken.hashSecret(secret))
+                                    .addAllModels(models))
+                            .build();
+                })
+                .thenApply(revision -> Map.of("revision", revision, "name", name, "key", secret));
+    }
+
+    /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */
+    private CompletableFuture<?> revokeKey(AdminRequest request) {
+        String name = request.getParameter("name");
+        boolean known = writer.getState().policy().getPolicy().getClientKeysList().stream()
+                .anyMatch(key -> key.getName().equals(name));
+        return changeKeys(
+                        request,
+                        "revoke key " + name,
+                        policy -> policy.toBuilder()
+                                .clearClientKeys()
+                                .addAllClientKeys(policy.getClientKeysList().stream()
+                                        .filter(key -> !known || !key.getName().equals(name))
+                                        .toList())
+                                .build())
+                .thenApply(revision -> {
+                    if (!known) {
+                        throw new AdminException(404, "there is no key '" + name + "'");
+                    }
+                    return Map.of("revision", revision, "name", name);
+                });
+    }
+
+    private CompletableFuture<Long> changeKeys(AdminRequest request, String summary, UnaryOperator<Policy> change) {
+        return writer.commitChange(state -> Commands.createPolicyChange(
+                        state.policy(), change.apply(state.policy().getPolicy()), request.author(), summary))
+                .thenCompose(state -> writer.awaitAcknowledgement(state.policy().getRevision())
+                        .thenApply(_ -> state.policy().getRevision()));
+    }
+
+    private static void checkNewName(String kind, String name, List<String> existingNames) {
+        if (existingNames.contains(name)) {
+            throw new ChangeRefusedException("there is already a " + kind + " '" + name
+                    + "'; to rotate it, create one with another name and then revoke it");
+        }
+        if (existingNames.size() >= MAX_CREDENTIALS) {
+            throw new ChangeRefusedException(
+                    "there are " + existingNames.size() + " " + kind + "s; the limit is " + MAX_CREDENTIALS);
+        }
+    }
+
+    static String parseName(String field, JsonNode value) {
+        String name = value.stringValue("");
+        if (!ModelSchema.NAME.matcher(name).matches()) {
+            throw new InvalidInputException(
+                    field + " is " + describeValue(value) + "; expected " + ModelSchema.NAME_RULE);
+        }
+        return name;
+    }
+
+    private static String describeValue(JsonNode value) {
+        return value.isMissingNode() ? "missing" : value.toString();
+    }
+}

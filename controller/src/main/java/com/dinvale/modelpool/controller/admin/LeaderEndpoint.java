@@ -1,0 +1,105 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.proto.AdminToken;
+import com.dinvale.modelpool.api.proto.ForwardedCall;
+import com.dinvale.modelpool.api.proto.ForwardedReply;
+import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes and runs admin calls on the leader. Thread-safe. */
+public final class LeaderEndpoint {
+    static final String UNKNOWN_TOKEN = "the bearer token is not valid";
+
+    private final Executor loop;
+    private final Executor executor;
+    private final Supplier<@Nullable Leader> leaders;
+
+    /** The routes and the state of the current term. */
+    public record Leader(RouteTable routes, StateWriter writer) {}
+
+    /** {@code leaders} is called on {@code loop}. Replies are serialized on {@code executor}. */
+    public LeaderEndpoint(Executor loop, Executor executor, Supplier<@Nullable Leader> leaders) {
+        this.loop = loop;
+        this.executor = executor;
+        this.leaders = leaders;
+    }
+
+    public CompletableFuture<ByteString> handleForwarded(ByteString body) {
+        return handleCall(Futures.parseBody(ForwardedCall.parser(), body)).thenApply(ForwardedReply::toByteString);
+    }
+
+    /** The reply has status 0 if this controller does not lead and has done nothing. */
+    CompletableFuture<ForwardedReply> handleCall(ForwardedCall call) {
+        return CompletableFuture.completedFuture(call)
+                .thenComposeAsync(
+                        _ -> {
+                            Leader leader = leaders.get();
+                            if (leader == null) {
+                                return CompletableFuture.completedFuture(ForwardedReply.getDefaultInstance());
+                            }
+                            // A deposed leader would accept a revoked token, and report a stale state.
+                            return leader.writer()
+                                    .readState()
+                                    .handle((state, failure) -> failure != null
+                                            ? CompletableFuture.completedFuture(ForwardedReply.getDefaultInstance())
+                                            : runRoute(leader.routes(), call, authorizeCall(call, state)))
+                                    .thenCompose(reply -> reply);
+                        },
+                        loop)
+                .exceptionally(Replies::convertFailure);
+    }
+
+    /** Returns the name of the call's token, or throws. */
+    static String authorizeCall(ForwardedCall call, @Nullable ReplicatedState state) {
+        if (call.getRootToken()) {
+            return RootToken.NAME;
+        }
+        AdminToken token = findToken(call.getTokenSha256(), state);
+        if (token == null) {
+            throw new AdminException(401, UNKNOWN_TOKEN);
+        }
+        if (!token.getMayChange() && !call.getMethod().equals("GET")) {
+            throw new AdminException(
+                    403,
+                    "token '" + token.getName() + "' may only view; " + call.getMethod()
+                            + " needs one with the role change");
+        }
+        return token.getName();
+    }
+
+    static @Nullable AdminToken findToken(ByteString hash, @Nullable ReplicatedState state) {
+        return state == null
+                ? null
+                : state.message().getAdminTokensList().stream()
+                        .filter(token -> token.getTokenSha256().equals(hash))
+                        .findAny()
+                        .orElse(null);
+    }
+
+    CompletableFuture<ForwardedReply> runRoute(RouteTable routes, ForwardedCall call, String author) {
+        QueryStringDecoder uri = new QueryStringDecoder(call.getUri());
+        RouteTable.Match match = routes.findRoute(call.getMethod(), uri);
+        if (match == null) {
+            Set<String> methods = routes.findMethods(uri);
+            throw new AdminException(
+                    methods.isEmpty() ? 404 : 405,
+                    "no endpoint for " + call.getMethod() + " " + uri.rawPath()
+                            + (methods.isEmpty() ? "" : "; its methods are " + methods));
+        }
+        return match.handler()
+                .handleRequest(new AdminRequest(
+                        author,
+                        match.parameters(),
+                        call.getIfMatch(),
+                        call.getBody().asReadOnlyByteBuffer()))
+                .thenApplyAsync(body -> Replies.createReply(200, body), executor);
+    }
+}

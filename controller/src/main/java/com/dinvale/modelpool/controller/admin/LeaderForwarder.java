@@ -1,0 +1,90 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ForwardedCall;
+import com.dinvale.modelpool.api.proto.ForwardedReply;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.controller.raft.MemberSupervisor;
+import com.dinvale.modelpool.controller.raft.PeerNetwork;
+import com.dinvale.modelpool.controller.raft.RaftMember;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Takes an admin call to the leader, and rides out an election. A change is never sent twice. Blocks. */
+public final class LeaderForwarder {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(110);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(25);
+    /** A leader that hands over in good order may still have a reply on its way. */
+    private static final int POLLS_AFTER_LEADER_CHANGE = 8;
+
+    private final String selfId;
+    private final MemberSupervisor supervisor;
+    private final PeerNetwork network;
+    private final LeaderEndpoint localEndpoint;
+
+    public LeaderForwarder(
+            String selfId, MemberSupervisor supervisor, PeerNetwork network, LeaderEndpoint localEndpoint) {
+        this.selfId = selfId;
+        this.supervisor = supervisor;
+        this.network = network;
+        this.localEndpoint = localEndpoint;
+    }
+
+    LeaderEndpoint getLocalEndpoint() {
+        return localEndpoint;
+    }
+
+    /** The reply has status 0 if no leader has taken the call. */
+    ForwardedReply forwardCall(ForwardedCall call) {
+        long startNanos = System.nanoTime();
+        do {
+            String leaderId = getLeaderId();
+            try {
+                ForwardedReply reply =
+                        leaderId.isEmpty() ? ForwardedReply.getDefaultInstance() : sendCall(leaderId, call);
+                if (reply.getStatus() != 0) {
+                    return reply;
+                }
+            } catch (OperationFailedException e) {
+                if (!(e instanceof PeerNetwork.NotSentException)
+                        && !call.getMethod().equals("GET")) {
+                    throw new OperationFailedException("the outcome is unknown: " + e.getMessage(), e);
+                }
+            }
+            LockSupport.parkNanos(POLL_PERIOD.toNanos());
+        } while (System.nanoTime() - startNanos < ELECTION_TIMEOUT.toNanos()
+                && supervisor.getStatus().hasGroup());
+        return ForwardedReply.getDefaultInstance();
+    }
+
+    private ForwardedReply sendCall(String leaderId, ForwardedCall call) {
+        if (leaderId.equals(selfId)) {
+            return localEndpoint.handleCall(call).join();
+        }
+        CompletableFuture<ForwardedReply> reply = network.sendCall(
+                        leaderId,
+                        PeerRequest.newBuilder()
+                                .setKind(PeerRequest.Kind.FORWARD_CALL)
+                                .setBody(call.toByteString()),
+                        CALL_TIMEOUT)
+                .thenApply(body -> Futures.parseBody(ForwardedReply.parser(), body));
+        for (int pollCount = 0; !reply.isDone(); pollCount = getLeaderId().equals(leaderId) ? 0 : pollCount + 1) {
+            if (pollCount > POLLS_AFTER_LEADER_CHANGE) {
+                throw new OperationFailedException(leaderId + " lost its leadership without answering");
+            }
+            reply.handle((_, _) -> true)
+                    .completeOnTimeout(false, POLL_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        }
+        return Futures.awaitResult(reply);
+    }
+
+    private String getLeaderId() {
+        RaftMember member = supervisor.findMember();
+        return member == null ? "" : member.getLeaderId();
+    }
+}

@@ -1,0 +1,232 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.PoolDiff;
+import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.controller.Commands;
+import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.dinvale.modelpool.transport.NodeLoop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces the pool. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
+public final class PoolRoutes {
+    /** How long the workers may need to find a new leader. Until then, missing capacity is not yet a refusal. */
+    private static final long RECONNECT_NANOS = 4_000_000_000L;
+
+    private static final long CAPACITY_RETRY_MILLIS = 100;
+    private static final Set<String> PUT_PARAMETERS = Set.of("dry_run", "prune", "reapprove", "summary");
+
+    private final StateWriter writer;
+    private final ArtifactLookup store;
+    private final Supplier<List<WorkerSpec>> liveWorkers;
+    private final NodeLoop loop;
+    private final Executor executor;
+    private final long termStartNanos;
+
+    /** The reply to a change. */
+    record ChangeResult(long revision, List<String> changes) {}
+
+    record HistoryView(long revision, String time, String author, String summary, List<String> changes) {}
+
+    record RevocationView(long revision, String model, String digest) {}
+
+    record RolloutView(long revision, String model, String activeDigest, String previousDigest) {}
+
+    public PoolRoutes(
+            StateWriter writer,
+            ArtifactLookup store,
+            Supplier<List<WorkerSpec>> liveWorkers,
+            NodeLoop loop,
+            Executor executor) {
+        this.writer = writer;
+        this.store = store;
+        this.liveWorkers = liveWorkers;
+        this.loop = loop;
+        this.executor = executor;
+        termStartNanos = loop.getNanos();
+    }
+
+    public void registerRoutes(AdminRoutes routes) {
+        routes.addRoute("GET", "/v1/pool", _ -> getPool());
+        routes.addRoute("PUT", "/v1/pool", request -> replacePool(request, () -> parsePool(request)));
+        routes.addRoute(
+                "PUT",
+                "/v1/snapshot",
+                request -> replacePool(
+                        request,
+                        () -> Backup.parseTree(request.parseBody())
+                                .state()
+                                .policy()
+                                .getPolicy()
+                                .getModelsList()));
+        routes.addRoute(
+                "GET",
+                "/v1/history",
+                request -> CompletableFuture.completedFuture(Map.of("history", listHistory(request))));
+        routes.addRoute(
+                "GET",
+                "/v1/revocations",
+                request -> CompletableFuture.completedFuture(
+                        Map.of("revocations", listRevocations(request.findParameter("digest")))));
+        routes.addRoute(
+                "GET",
+                "/v1/rollouts/{model}",
+                request -> CompletableFuture.completedFuture(getRollout(request.getParameter("model"))));
+    }
+
+    private CompletableFuture<?> getPool() {
+        PolicySnapshot policy = writer.getState().policy();
+        return CompletableFuture.supplyAsync(
+                () -> new PoolFile(
+                                OptionalLong.of(policy.getRevision()),
+                                policy.getPolicy().getModelsList())
+                        .formatTree(),
+                executor);
+    }
+
+    private List<HistoryView> listHistory(AdminRequest request) {
+        List<HistoryEntry> entries = writer.getState().message().getHistoryList();
+        return entries.stream()
+                .skip(Math.max(0, entries.size() - request.getLong("limit", entries.size())))
+                .map(entry -> new HistoryView(
+                        entry.getRevision(),
+                        Instant.ofEpochMilli(entry.getTimeMillis()).toString(),
+                        entry.getAuthor(),
+                        entry.getSummary(),
+                        List.copyOf(entry.getChangesList())))
+                .toList();
+    }
+
+    private List<RevocationView> listRevocations(@Nullable String digest) {
+        return writer.getState().message().getRevocationsList().stream()
+                .filter(revocation -> digest == null || revocation.getDigest().equals(digest))
+                .map(revocation ->
+                        new RevocationView(revocation.getRevision(), revocation.getModel(), revocation.getDigest()))
+                .toList();
+    }
+
+    private RolloutView getRollout(String name) {
+        PolicySnapshot policy = writer.getState().policy();
+        ModelPolicy model = policy.findModel(name);
+        if (model == null) {
+            throw new AdminException(404, "the pool has no model '" + name + "'");
+        }
+        return new RolloutView(policy.getRevision(), name, model.getActiveDigest(), model.getPreviousDigest());
+    }
+
+    private static List<ModelPolicy> parsePool(AdminRequest request) {
+        if (request.body().remaining() > PoolFile.MAX_BYTES) {
+            throw new AdminException(
+                    413,
+                    "the pool file has " + request.body().remaining() + " bytes; the limit is " + PoolFile.MAX_BYTES);
+        }
+        return PoolFile.parseJson(request.copyBody()).models();
+    }
+
+    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
+    private CompletableFuture<ChangeResult> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
+        // A misspelled dry_run must not change the pool.
+        request.parameters().keySet().stream()
+                .filter(name -> !PUT_PARAMETERS.contains(name))
+                .findAny()
+                .ifPresent(name -> {
+                    throw new InvalidInputException("unknown query parameter '" + name
+                            + "'; the parameters are dry_run, prune, reapprove, summary");
+                });
+        ReplicatedState state = writer.getState();
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            PoolChange change = new PoolChange(
+                                    models.get(),
+                                    parseIfMatch(request.ifMatch()),
+                                    request.hasFlag("prune"),
+                                    request.hasFlag("reapprove"));
+                            change.checkPreconditions(
+                                    state.policy(), state.message().getRevocationsList());
+                            return change;
+                        },
+                        executor)
+                .thenCompose(change -> {
+                    Map<String, ApprovedArtifact> artifacts = new HashMap<>(
+                            PoolChange.indexArtifacts(state.policy().getPolicy()));
+                    return store.findArtifacts(change.selectNewDigests(artifacts.keySet()))
+                            .thenComposeAsync(
+                                    found -> {
+                                        artifacts.putAll(found);
+                                        return commitPool(request, change, artifacts);
+                                    },
+                                    loop);
+                });
+    }
+
+    private CompletableFuture<ChangeResult> commitPool(
+            AdminRequest request, PoolChange change, Map<String, ApprovedArtifact> artifacts) {
+        boolean dryRun = request.hasFlag("dry_run");
+        List<String> changes = new ArrayList<>();
+        return writer.commitChange(state -> {
+                    PolicySnapshot current = state.policy();
+                    change.checkPreconditions(current, state.message().getRevocationsList());
+                    List<ModelPolicy> models = change.resolveModels(current, artifacts);
+                    ReserveCheck.checkReserves(current, models, liveWorkers.get());
+                    changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
+                    StateCommand.Builder command = Commands.createPolicyChange(
+                            current,
+                            current.getPolicy().toBuilder()
+                                    .clearModels()
+                                    .addAllModels(models)
+                                    .build(),
+                            request.author(),
+                            request.parameters().getOrDefault("summary", "apply"));
+                    return dryRun ? null : command;
+                })
+                .thenCompose(state -> {
+                    ChangeResult result = new ChangeResult(state.policy().getRevision(), changes);
+                    return dryRun
+                            ? CompletableFuture.completedFuture(result)
+                            : writer.awaitAcknowledgement(result.revision()).thenApply(_ -> result);
+                })
+                .exceptionallyCompose(failure -> {
+                    if (Futures.unwrapFailure(failure) instanceof ReserveCheck.CapacityException
+                            && loop.getNanos() - termStartNanos < RECONNECT_NANOS) {
+                        return CompletableFuture.completedFuture(true)
+                                .thenComposeAsync(
+                                        _ -> commitPool(request, change, artifacts),
+                                        CompletableFuture.delayedExecutor(
+                                                CAPACITY_RETRY_MILLIS, TimeUnit.MILLISECONDS, loop));
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
+    }
+
+    /** Accepts a revision with or without the quotes of an entity tag. */
+    private static OptionalLong parseIfMatch(String header) {
+        if (header.isEmpty() || header.equals("*")) {
+            return OptionalLong.empty();
+        }
+        if (!header.matches("\\d{1,18}|\"\\d{1,18}\"")) {
+            throw new InvalidInputException("If-Match is '" + header + "'; expected one revision");
+        }
+        return OptionalLong.of(Long.parseLong(header.replace("\"", "")));
+    }
+}

@@ -1,0 +1,204 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ControllerMember;
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.GroupOrigin;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that begin an epoch: bootstrap, forced restore and a change of members. They block. */
+public final class EpochOperations {
+    /** Keeps revisions below 2^53, which JSON readers represent exactly. */
+    private static final long MAX_EPOCH = 8191;
+
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+
+    private final MemberSupervisor supervisor;
+
+    public EpochOperations(MemberSupervisor supervisor) {
+        this.supervisor = supervisor;
+    }
+
+    public Map<String, MemberStatus> pollStatuses() {
+        return supervisor.pollStatuses();
+    }
+
+    /** Returns the members of this controller's group, or without one the configured peers. */
+    public List<ControllerMember> getMembers() {
+        MemberStatus status = supervisor.getStatus();
+        return status.hasGroup()
+                ? supervisor
+                        .getDirectory()
+                        .describeMembers(status.getGroup().getMembersList().stream()
+                                .map(ControllerMember::getId)
+                                .toList())
+                : supervisor.getDirectory().getConfiguredMembers();
+    }
+
+    /** Creates an empty policy, if every configured controller answers and has an empty disk. */
+    public GroupOrigin bootstrapCluster(HistoryEntry entry) {
+        return awaitEpoch(supervisor.runExclusively(() -> {
+            Map<String, MemberStatus> statuses = supervisor.pollStatuses();
+            statuses.values().stream().filter(MemberStatus::hasGroup).findAny().ifPresent(status -> {
+                throw new ChangeRefusedException("the cluster is already bootstrapped: " + status.getId()
+                        + " is in epoch " + status.getGroup().getEpoch());
+            });
+            List<ControllerMember> members = supervisor.getDirectory().getConfiguredMembers();
+            List<String> missingIds = selectMissingIds(members, statuses);
+            if (!missingIds.isEmpty()) {
+                throw new OperationFailedException(
+                        "bootstrap needs every controller, and " + missingIds + " do not answer");
+            }
+            return beginEpoch(
+                    createGroup(0, members),
+                    ReplicatedState.createInitial(UUID.randomUUID().toString(), entry));
+        }));
+    }
+
+    /**
+     * Begins an epoch whose members are the controllers that answer, without proof that no change is lost.
+     *
+     * @param selectState receives the state after the newest log among them, or null if they have none
+     */
+    public GroupOrigin forceEpoch(
+            long minimumEpoch, Function<@Nullable ReplicatedState, ReplicatedState> selectState, HistoryEntry entry) {
+        return awaitEpoch(supervisor.runExclusively(() -> {
+            Map<String, MemberStatus> statuses = supervisor.pollStatuses();
+            ReplicatedState state = selectState.apply(readNewestState(statuses));
+            long lastEpoch = Math.max(
+                    state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT,
+                    statuses.values().stream()
+                            .mapToLong(status -> status.getGroup().getEpoch())
+                            .max()
+                            .orElse(0));
+            // Skips one epoch, which an unreachable member may have begun through a change of members.
+            long epoch = Math.max(minimumEpoch, lastEpoch + 2);
+            List<ControllerMember> members = getMembers().stream()
+                    .filter(member -> statuses.containsKey(member.getId()))
+                    .toList();
+            if (members.stream()
+                    .noneMatch(member ->
+                            member.getId().equals(supervisor.getStatus().getId()))) {
+                throw new ChangeRefusedException(
+                        supervisor.getStatus().getId() + " is not a member; send the restore to one that is");
+            }
+            return beginEpoch(createGroup(epoch, members), state.moveToEpoch(epoch, entry));
+        }));
+    }
+
+    private @Nullable ReplicatedState readNewestState(Map<String, MemberStatus> statuses) {
+        List<MemberStatus> holders = statuses.values().stream()
+                .filter(status -> status.hasGroup() && status.getPhase() != MemberStatus.Phase.DAMAGED)
+                .toList();
+        MemberStatus newest = holders.stream()
+                .max(Comparator.comparing(MemberStatus::getGroup, MemberSupervisor.GROUP_ORDER)
+                        .thenComparingLong(MemberStatus::getLastTerm)
+                        .thenComparingLong(MemberStatus::getLastIndex))
+                .orElse(null);
+        if (newest == null) {
+            return null;
+        }
+        return ReplicatedState.parseState(
+                newest.getId().equals(supervisor.getStatus().getId())
+                        ? supervisor.readLocalState()
+                        : Futures.parseBody(
+                                ControllerState.parser(),
+                                supervisor.sendCall(
+                                        newest.getId(), PeerRequest.Kind.GET_LOCAL_STATE, newest.getGroup())));
+    }
+
+    /** Returns the group that follows {@code current}. It can start only if all of {@code members} answer, so they must now. */
+    public RaftGroupSpec prepareSuccessor(RaftGroupSpec current, List<ControllerMember> members) {
+        return supervisor.runExclusively(() -> {
+            List<ControllerMember> linked = new ArrayList<>(members);
+            linked.addAll(current.getMembersList());
+            supervisor.getDirectory().setMembers(linked);
+            if (!pollCondition(
+                    MemberSupervisor.CALL_TIMEOUT,
+                    () -> selectMissingIds(members, supervisor.pollStatuses()).isEmpty())) {
+                throw new ChangeRefusedException("every member must run before the change, and "
+                        + selectMissingIds(members, supervisor.pollStatuses()) + " do not answer on their Raft ports");
+            }
+            String clusterGroupId = current.getGroupId();
+            supervisor.pollStatuses().values().stream()
+                    .filter(status -> status.hasGroup()
+                            && status.getGroup().getEpoch() >= current.getEpoch()
+                            && !status.getGroup().getGroupId().equals(clusterGroupId))
+                    .findAny()
+                    .ifPresent(status -> {
+                        throw new ChangeRefusedException(
+                                status.getId() + " holds the data of another cluster; empty its --data-dir");
+                    });
+            return createGroup(current.getEpoch() + 1, members);
+        });
+    }
+
+    private static List<String> selectMissingIds(List<ControllerMember> members, Map<String, MemberStatus> statuses) {
+        return members.stream()
+                .map(ControllerMember::getId)
+                .filter(id -> !statuses.containsKey(id))
+                .toList();
+    }
+
+    private static RaftGroupSpec createGroup(long epoch, List<ControllerMember> members) {
+        if (epoch > MAX_EPOCH) {
+            throw new InvalidInputException("epoch is " + epoch + "; the limit is " + MAX_EPOCH);
+        }
+        return RaftGroupSpec.newBuilder()
+                .setGroupId(UUID.randomUUID().toString())
+                .setEpoch(epoch)
+                .addAllMembers(members)
+                .build();
+    }
+
+    private GroupOrigin beginEpoch(RaftGroupSpec group, ControllerState state) {
+        GroupOrigin origin =
+                GroupOrigin.newBuilder().setGroup(group).setState(state).build();
+        try {
+            supervisor.adoptOrigin(origin);
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot store epoch " + group.getEpoch() + ": " + e, e);
+        }
+        return origin;
+    }
+
+    private GroupOrigin awaitEpoch(GroupOrigin origin) {
+        if (!pollCondition(READY_TIMEOUT, () -> supervisor.getNotReadyCause().isEmpty())) {
+            throw new OperationFailedException("epoch " + origin.getGroup().getEpoch()
+                    + " is stored, but has not started: " + supervisor.getNotReadyCause());
+        }
+        if (!supervisor.getStatus().getGroup().equals(origin.getGroup())) {
+            throw new ChangeRefusedException("a concurrent bootstrap or restore has taken precedence");
+        }
+        return origin;
+    }
+
+    private static boolean pollCondition(Duration timeout, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_PERIOD.toNanos());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,83 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.ControllerMember;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses of the other controllers, and what they last said about themselves. Thread-safe. */
+final class MemberDirectory {
+    static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+    private final String selfId;
+    private final Map<String, Address> configuredPeers;
+    private final PeerNetwork network;
+    private final Map<String, MemberStatus> lastStatuses = new ConcurrentHashMap<>();
+    private volatile Map<String, Address> addresses = Map.of();
+
+    MemberDirectory(String selfId, Map<String, Address> configuredPeers, PeerNetwork network) {
+        this.selfId = selfId;
+        this.configuredPeers = configuredPeers;
+        this.network = network;
+        setMembers(List.of());
+    }
+
+    /** Links to {@code members} and the configured peers. A configured address overrides the member's stored one. */
+    void setMembers(List<ControllerMember> members) {
+        Map<String, Address> next = new TreeMap<>(configuredPeers);
+        members.forEach(member -> next.putIfAbsent(member.getId(), Address.parseAddress(member.getRaftAddress())));
+        addresses = Map.copyOf(next);
+        lastStatuses.keySet().retainAll(next.keySet());
+        next.remove(selfId);
+        network.setPeers(next);
+    }
+
+    /** Returns {@code ids} as members, with the addresses in use. */
+    List<ControllerMember> describeMembers(Collection<String> ids) {
+        return new TreeMap<>(addresses)
+                .entrySet().stream()
+                        .filter(entry -> ids.contains(entry.getKey()))
+                        .map(entry -> ControllerMember.newBuilder()
+                                .setId(entry.getKey())
+                                .setRaftAddress(entry.getValue().toString())
+                                .build())
+                        .toList();
+    }
+
+    List<ControllerMember> getConfiguredMembers() {
+        return describeMembers(configuredPeers.keySet());
+    }
+
+    @Nullable
+    MemberStatus findLastStatus(String id) {
+        return lastStatuses.get(id);
+    }
+
+    /** Asks every other controller, and returns the answers by id. Blocks for at most {@link #POLL_TIMEOUT}. */
+    Map<String, MemberStatus> pollStatuses() {
+        Map<String, MemberStatus> answers = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] calls = addresses.keySet().stream()
+                .filter(id -> !id.equals(selfId))
+                .map(id -> network.sendCall(
+                                id, PeerRequest.newBuilder().setKind(PeerRequest.Kind.GET_STATUS), POLL_TIMEOUT)
+                        .thenAccept(body -> {
+                            MemberStatus status = Futures.parseBody(MemberStatus.parser(), body);
+                            if (status.getId().equals(id)) {
+                                answers.put(id, status);
+                                lastStatuses.put(id, status);
+                            }
+                        }))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.allOf(calls).exceptionally(_ -> null).join();
+        return new HashMap<>(answers);
+    }
+}

@@ -1,0 +1,110 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the Raft log to a {@link ReplicatedState}. The reply to a command is empty if the command took no effect. */
+final class PolicyStateMachine extends BaseStateMachine {
+    private static final Message ACCEPTED = Message.valueOf("accepted");
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private volatile ReplicatedState state;
+
+    PolicyStateMachine(ControllerState initialState) {
+        state = ReplicatedState.parseState(initialState);
+    }
+
+    ReplicatedState getState() {
+        return state;
+    }
+
+    /** Returns null if the entry's command takes no effect. */
+    static @Nullable ReplicatedState applyEntry(ReplicatedState state, LogEntryProto entry) throws IOException {
+        StateCommand command = StateCommand.parseFrom(
+                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+        return state.acceptsCommand(command, entry.getTerm()) ? state.applyCommand(command) : null;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ReplicatedState next;
+        try {
+            next = applyEntry(state, entry);
+        } catch (IOException e) {
+            // Throwing stops the Raft server; a failed future would skip the entry.
+            throw new IllegalStateException("log entry " + entry.getIndex() + " is malformed", e);
+        }
+        if (next != null) {
+            state = next;
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(next == null ? Message.EMPTY : ACCEPTED);
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        reinitialize();
+    }
+
+    /** Loads the newest snapshot, at the start and after the leader has sent one. */
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle()
+                .startAndTransition(
+                        () -> {
+                            SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+                            if (snapshot != null) {
+                                Path file = snapshot.getFile().getPath();
+                                StateFiles.syncPath(file);
+                                StateFiles.syncPath(file.resolveSibling("."));
+                                state = ReplicatedState.parseState(
+                                        StateFiles.readMessage(file, ControllerState.parser()));
+                                setLastAppliedTermIndex(snapshot.getTermIndex());
+                            }
+                        },
+                        IOException.class);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    /** Runs on the thread that applies entries. */
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex applied = getLastAppliedTermIndex();
+        Path file =
+                storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
+        StateFiles.writeMessage(file, state.message());
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), applied));
+        return applied.getIndex();
+    }
+
+    @Override
+    public SimpleStateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+}

@@ -1,0 +1,265 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.ControllerMember;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.RecoveryRule;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/** A running Ratis server. Thread-safe. */
+public final class RaftMember implements AutoCloseable {
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("16MB");
+
+    /** A follower stands for election after one to two times this; the leader sends a heartbeat every half of it. */
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int ENTRIES_PER_SNAPSHOT = 256;
+
+    private final String id;
+    private final RaftGroupSpec group;
+    private final PeerNetwork network;
+    private final PolicyStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callIds = new AtomicLong();
+
+    RaftMember(String id, GroupStorage storage, PeerNetwork network) throws IOException {
+        this.id = id;
+        this.network = network;
+        group = storage.getGroup();
+        stateMachine = new PolicyStateMachine(storage.origin().getState());
+        RaftGroupId groupId = RaftGroupId.valueOf(UUID.fromString(group.getGroupId()));
+        Parameters parameters = new Parameters();
+        parameters.put(LinkRpcType.RPC_PARAMETER, new LinkRpc(network, group.getGroupId()), LinkRpc.class);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(id))
+                .setGroup(RaftGroup.valueOf(
+                        groupId,
+                        group.getMembersList().stream()
+                                .map(member -> RaftPeer.newBuilder()
+                                        .setId(member.getId())
+                                        .build())
+                                .toList()))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(stateMachine)
+                .setProperties(createProperties(storage))
+                .setParameters(parameters)
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(groupId);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    private static RaftProperties createProperties(GroupStorage storage) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
+        RaftServerConfigKeys.setStorageDir(
+                properties, List.of(storage.getRaftDirectory().toFile()));
+
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertDuration(ELECTION_TIMEOUT));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertDuration(ELECTION_TIMEOUT.multipliedBy(2)));
+        // Pre-votes keep a member that has just started from deposing a live leader.
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, convertDuration(Duration.ofMillis(100)));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, convertDuration(Duration.ofMillis(400)));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, convertDuration(ELECTION_TIMEOUT.multipliedBy(2)));
+        // By default, a pause of a minute closes the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(3650)));
+
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 1024));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // Entries that record the commit index would double the fsyncs.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // GroupStorage.readLogEnd has checked the closed segments; this drops a torn write in the open one.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration convertDuration(Duration duration) {
+        return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    public RaftGroupSpec getGroup() {
+        return group;
+    }
+
+    /** Returns the applied state, which is committed but may be stale. */
+    public ReplicatedState getState() {
+        return stateMachine.getState();
+    }
+
+    /** Returns the id of the leader as far as this member knows; empty if it knows none. */
+    public String getLeaderId() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null ? "" : leader.toString();
+    }
+
+    /** Returns the term in which this member leads and has applied all earlier entries, or 0. */
+    public long getLeadingTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isAlive()
+                        && info.isLeaderReady()
+                        && info.getCurrentTerm() == term
+                        && !getState().message().hasSuccessor()
+                ? term
+                : 0;
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    /** Returns whether this member has applied an entry of its current term. */
+    boolean isCaughtUp() {
+        return stateMachine.getLastAppliedTermIndex().getTerm()
+                >= Math.max(1, division.getInfo().getCurrentTerm());
+    }
+
+    long getAppliedIndex() {
+        return stateMachine.getLastAppliedTermIndex().getIndex();
+    }
+
+    /** Takes none of Ratis's locks, so that it can run on the peer loop. */
+    MemberStatus.Builder createStatus() {
+        TermIndex applied = stateMachine.getLastAppliedTermIndex();
+        return MemberStatus.newBuilder()
+                .setPhase(MemberStatus.Phase.RUNNING)
+                .setGroup(group)
+                .setLastTerm(applied.getTerm())
+                .setLastIndex(Math.max(0, applied.getIndex()))
+                .setCurrentTerm(division.getInfo().getCurrentTerm())
+                .setLeaderId(getLeaderId())
+                .setRevision(getState().policy().getRevision());
+    }
+
+    ByteString serveRaftRequest(PeerRequest request) {
+        return LinkRpc.serveRequest(server, request);
+    }
+
+    /** Completes with the log index once {@code command} is applied here. After a failure, the outcome is unknown. */
+    public CompletableFuture<Long> commitCommand(StateCommand.Builder command) {
+        byte[] entry =
+                command.setFormatVersion(ReplicatedState.FORMAT_VERSION).build().toByteArray();
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(callIds.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(Message.valueOf(
+                        org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(entry)))
+                .build();
+        try {
+            return server.submitClientRequestAsync(request).thenApply(reply -> {
+                if (!reply.isSuccess() || reply.getMessage().getContent().isEmpty()) {
+                    throw new OperationFailedException(id + " lost its leadership during the change");
+                }
+                return reply.getLogIndex();
+            });
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /**
+     * Completes if a majority is in {@code term} at some time after this call, so that no newer leader had committed
+     * anything before it. Ratis's own linearizable read asks the followers only once for each commit index, so a deposed
+     * leader would answer with stale data.
+     */
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        CompletableFuture<Void> confirmed = new CompletableFuture<>();
+        AtomicInteger missingCount = new AtomicInteger(RecoveryRule.getMajority(group));
+        CompletableFuture<?>[] answers = group.getMembersList().stream()
+                .map(member -> confirmTerm(member, term).thenAccept(current -> {
+                    if (current && missingCount.decrementAndGet() == 0) {
+                        confirmed.complete(null);
+                    }
+                }))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.allOf(answers)
+                .whenComplete((_, _) -> confirmed.completeExceptionally(
+                        new OperationFailedException("no majority confirms that " + id + " still leads")));
+        return confirmed;
+    }
+
+    private CompletableFuture<Boolean> confirmTerm(ControllerMember member, long term) {
+        if (member.getId().equals(id)) {
+            return CompletableFuture.completedFuture(getLeadingTerm() == term);
+        }
+        return network.sendCall(
+                        member.getId(),
+                        PeerRequest.newBuilder().setKind(PeerRequest.Kind.GET_STATUS),
+                        ELECTION_TIMEOUT.multipliedBy(2))
+                .thenApply(body -> Futures.parseBody(MemberStatus.parser(), body))
+                .thenApply(status -> status.getId().equals(member.getId())
+                        && RecoveryRule.holdsGroup(status, group)
+                        && status.getCurrentTerm() == term);
+    }
+
+    /** Hands the leadership to {@code successorId}, or with null just gives it up. */
+    CompletableFuture<?> transferLeadership(@Nullable String successorId) {
+        try {
+            return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    clientId,
+                    server.getId(),
+                    division.getMemberId().getGroupId(),
+                    callIds.incrementAndGet(),
+                    successorId == null ? null : RaftPeerId.valueOf(successorId),
+                    ELECTION_TIMEOUT.toMillis()));
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}

@@ -1,0 +1,51 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+
+/** Durable files that hold a CRC-32C and one message. */
+final class StateFiles {
+    private StateFiles() {}
+
+    static void writeMessage(Path file, MessageLite message) throws IOException {
+        byte[] body = message.toByteArray();
+        Path temporary = file.resolveSibling("partial.tmp");
+        Files.write(
+                temporary,
+                ByteBuffer.allocate(Integer.BYTES + body.length)
+                        .putInt(computeChecksum(ByteBuffer.wrap(body)))
+                        .put(body)
+                        .array());
+        syncPath(temporary);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.resolveSibling("."));
+    }
+
+    static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (content.remaining() < Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
+            throw new IOException(file + " does not match its checksum");
+        }
+        return parser.parseFrom(content);
+    }
+
+    /** Forces a file or a directory to the disk. */
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}
