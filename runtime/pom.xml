@@ -14,5 +14,10 @@
       <artifactId>modelpool-api</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.microsoft.onnxruntime</groupId>
+      <artifactId>onnxruntime</artifactId>
+      <version>1.32.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,124 @@
+package com.dinvale.modelpool.cli.node;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.artifact.TransferOptions;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.RunningNode;
+import com.dinvale.modelpool.worker.WorkerNode;
+import com.dinvale.modelpool.worker.WorkerSettings;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code modelpool worker}. */
+@Command(name = "worker", description = "Run a worker, which holds replicas and executes requests.")
+public final class WorkerCommand extends NodeCommand {
+    private static final int MAX_SLOTS = 1024;
+
+    @Option(
+            names = "--controllers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Link addresses of the controllers.")
+    List<Address> controllers = List.of();
+
+    @Option(names = "--link-port", paramLabel = "PORT", description = "Port for gateways (default: ${DEFAULT-VALUE}).")
+    int linkPort = 8201;
+
+    @Option(
+            names = "--slots",
+            paramLabel = "N",
+            description = "Requests that run at once (default: the CPUs that affinity and the cgroup allow).")
+    @Nullable
+    Integer slotCount;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Memory for models (default: three quarters of the machine's or the cgroup's).")
+    @Nullable
+    Long memoryBytes;
+
+    @Option(names = "--max-models", paramLabel = "N", description = "Limit on replicas (default: ${DEFAULT-VALUE}).")
+    int maxModels = 8;
+
+    @Option(names = "--zone", description = "Failure zone; a model's pinned replicas are spread over zones.")
+    String zone = "";
+
+    @Option(
+            names = "--cpu-isolation",
+            paramLabel = "MODE",
+            description = "How non-critical work ranks below critical models: nice (default), idle or none.")
+    CpuIsolation.Mode isolation = CpuIsolation.Mode.NICE;
+
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "DURATION",
+            description = "After SIGTERM, the longest wait for replacements of the replicas (default: 30s).")
+    Duration drainTimeout = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--load-timeout",
+            paramLabel = "DURATION",
+            description = "The longest time from a fetched artifact to a ready replica (default: 300s).")
+    Duration loadTimeout = Duration.ofMinutes(5);
+
+    @Option(
+            names = "--model-java-options",
+            split = " +",
+            paramLabel = "OPTION",
+            description = "Further JVM options for model processes, separated by spaces.")
+    List<String> modelJavaOptions = List.of();
+
+    @Mixin
+    TransferOptions transfer = new TransferOptions();
+
+    public WorkerCommand() {
+        super(NodeRole.WORKER);
+    }
+
+    @Override
+    RunningNode startNode(NodeSettings settings) {
+        int slots = slotCount != null ? slotCount : Runtime.getRuntime().availableProcessors();
+        long memory = memoryBytes != null
+                ? memoryBytes
+                : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                .getTotalMemorySize()
+                        / 4
+                        * 3;
+        checkRange("--slots", slots, MAX_SLOTS);
+        checkRange("--memory", memory, Long.MAX_VALUE);
+        checkRange("--max-models", maxModels, Integer.MAX_VALUE);
+        return WorkerNode.start(
+                settings,
+                new WorkerSettings(
+                        linkPort,
+                        controllers,
+                        transfer.createSettings(memory),
+                        zone,
+                        slots,
+                        memory,
+                        maxModels,
+                        isolation,
+                        drainTimeout,
+                        loadTimeout,
+                        modelJavaOptions));
+    }
+
+    private static void checkRange(String option, long value, long maximum) {
+        if (value < 1 || value > maximum) {
+            throw new InvalidInputException(option + " is " + value + "; expected 1 to " + maximum);
+        }
+    }
+}

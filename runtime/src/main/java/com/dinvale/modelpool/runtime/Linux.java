@@ -1,0 +1,131 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+
+/**
+ * The Linux calls that the JDK lacks. All of them share one downcall handle with four integer registers, because
+ * linking a handle costs more than the rest of a model process's start. A thread id of 0 is the calling thread.
+ */
+@SuppressWarnings("restricted")
+public final class Linux {
+    private static final int PR_SET_PDEATHSIG = 1;
+    private static final int PR_SET_TIMERSLACK = 29;
+    private static final int SIGINT = 2;
+    private static final int SIGKILL = 9;
+    private static final int SIGTERM = 15;
+    private static final int SIG_IGN = 1;
+    private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_IDLE = 5;
+    private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int CPU_MASK_WORDS = 64;
+
+    private static final MethodHandle CALL = Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
+
+    private Linux() {}
+
+    /** Has the kernel kill this process when the thread that started it exits, even while it is stopped. */
+    static void killOnParentExit() {
+        callFunction(findFunction("prctl"), PR_SET_PDEATHSIG, SIGKILL, 0);
+    }
+
+    /** A signal to the process group is meant for the worker, which drains its model processes before it kills them. */
+    static void ignoreTerminationSignals() {
+        callFunction(findFunction("signal"), SIGTERM, SIG_IGN, 0);
+        callFunction(findFunction("signal"), SIGINT, SIG_IGN, 0);
+    }
+
+    /** Removes the 50 µs by which the kernel may delay the timers of this thread and of those that it starts. */
+    static void disableTimerSlack() {
+        callFunction(findFunction("prctl"), PR_SET_TIMERSLACK, 1, 0);
+    }
+
+    /** Returns the CPU time of the calling thread; {@code timespec} is scratch space of 16 bytes. */
+    static long getThreadCpuNanos(MemorySegment timespec) {
+        callFunction(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, timespec.address(), 0);
+        return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
+    }
+
+    public static int getThreadId() throws IOException {
+        return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                .getFileName()
+                .toString());
+    }
+
+    /** Returns the CPUs on which the calling thread may run. */
+    public static BitSet getAffinity() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, CPU_MASK_WORDS);
+            callFunction(findFunction("sched_getaffinity"), 0, mask.byteSize(), mask.address());
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    /** Returns false if the thread has exited or the kernel refuses. */
+    public static boolean setAffinity(int threadId, BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+            return callFunction(findFunction("sched_setaffinity"), threadId, mask.byteSize(), mask.address()) == 0;
+        }
+    }
+
+    /** Returns false if the thread has exited, or if it lacks the privilege to lower its nice value. */
+    public static boolean setNice(int threadId, int nice) {
+        return callFunction(findFunction("setpriority"), PRIO_PROCESS, threadId, nice) == 0;
+    }
+
+    /** Enters or leaves {@code SCHED_IDLE}. Returns false if the thread has exited, or lacks the privilege to leave. */
+    public static boolean setIdlePolicy(int threadId, boolean idle) {
+        try (Arena arena = Arena.ofConfined()) {
+            long parameters = arena.allocate(JAVA_LONG, 8).address();
+            return callFunction(
+                            findFunction("sched_setscheduler"), threadId, idle ? SCHED_IDLE : SCHED_OTHER, parameters)
+                    == 0;
+        }
+    }
+
+    /** Returns a descriptor of {@code directory}, which {@link #closeDescriptor} closes. */
+    public static int openDirectory(Path directory) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = callFunction(
+                    findFunction("open"),
+                    arena.allocateFrom(directory.toString()).address(),
+                    O_CLOEXEC,
+                    0);
+            if (descriptor < 0) {
+                throw new IOException("cannot open directory " + directory);
+            }
+            return descriptor;
+        }
+    }
+
+    public static void closeDescriptor(int descriptor) {
+        callFunction(findFunction("close"), descriptor, 0, 0);
+    }
+
+    private static MemorySegment findFunction(String name) {
+        return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+    }
+
+    private static int callFunction(MemorySegment function, long first, long second, long third) {
+        try {
+            return (int) CALL.invokeExact(function, first, second, third, 0L);
+        } catch (Throwable e) {
+            throw new AssertionError("a native call cannot throw", e);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread. */
+final class ModelChannel {
+    private static final int BUFFER_BYTES = 16 << 10;
+    private static final int MAX_TEXT_LENGTH = 1000;
+
+    private final SocketChannel socket;
+    private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
+    private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+    /** Holds the frames that exceed the buffers, until the next read. */
+    private @Nullable Arena largeFrames;
+
+    /** A frame, whose body is valid until the next read. */
+    record Frame(byte kind, ByteBuffer body) {}
+
+    ModelChannel(long launchId, int slotIndex) throws IOException {
+        socket = SocketChannel.open(UnixDomainSocketAddress.of(ModelProtocol.SOCKET_NAME));
+        writeFrame(startFrame(ModelProtocol.HELLO, 16)
+                .putLong(launchId)
+                .putInt(slotIndex)
+                .putInt(Linux.getThreadId()));
+    }
+
+    /** Throws {@link EOFException} when the worker has closed the connection. */
+    Frame readFrame() throws IOException {
+        if (largeFrames != null) {
+            largeFrames.close();
+            largeFrames = null;
+        }
+        fillInput(ModelProtocol.PREFIX_BYTES);
+        int bodyBytes = input.getInt();
+        byte kind = input.get();
+        if (bodyBytes <= BUFFER_BYTES) {
+            fillInput(bodyBytes);
+            ByteBuffer body = input.slice(input.position(), bodyBytes);
+            input.position(input.position() + bodyBytes);
+            return new Frame(kind, body);
+        }
+        ByteBuffer body = allocateLargeFrame(bodyBytes).put(input);
+        readAtLeast(body, bodyBytes);
+        return new Frame(kind, body.flip());
+    }
+
+    private void fillInput(int byteCount) throws IOException {
+        if (input.remaining() < byteCount) {
+            readAtLeast(input.compact(), byteCount);
+            input.flip();
+        }
+    }
+
+    private void readAtLeast(ByteBuffer target, int byteCount) throws IOException {
+        while (target.position() < byteCount) {
+            if (socket.read(target) < 0) {
+                throw new EOFException("the worker closed the connection");
+            }
+        }
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The next read closes the arena.
+    private ByteBuffer allocateLargeFrame(int byteCount) {
+        if (largeFrames == null) {
+            largeFrames = Arena.ofConfined();
+        }
+        return largeFrames.allocate(byteCount).asByteBuffer();
+    }
+
+    private ByteBuffer startFrame(byte kind, int bodyBytes) {
+        int frameBytes = ModelProtocol.PREFIX_BYTES + bodyBytes;
+        return (frameBytes <= BUFFER_BYTES ? output.clear() : allocateLargeFrame(frameBytes))
+                .putInt(bodyBytes)
+                .put(kind);
+    }
+
+    void writeBytes(byte kind, byte[] body) throws IOException {
+        writeFrame(startFrame(kind, body.length).put(body));
+    }
+
+    void writeText(byte kind, String text) throws IOException {
+        writeBytes(
+                kind,
+                text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8));
+    }
+
+    void writeResult(List<Tensor> outputs) throws IOException {
+        int bodyBytes = TensorBatch.getEncodedSize(outputs);
+        if (bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
+            writeText(
+                    ModelProtocol.INVALID_INPUT,
+                    "the outputs for these inputs have " + bodyBytes + " bytes; the limit is "
+                            + ModelProtocol.MAX_BODY_BYTES);
+            return;
+        }
+        ByteBuffer frame = startFrame(ModelProtocol.RESULT, bodyBytes).duplicate();
+        TensorBatch.encodeTensors(outputs, frame);
+        writeFrame(frame);
+    }
+
+    private void writeFrame(ByteBuffer frame) throws IOException {
+        frame.flip();
+        while (frame.hasRemaining()) {
+            socket.write(frame);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A model process: one replica, with a thread for each slot of its worker. It exits when a connection closes. */
+public final class ModelMain {
+    private static final byte[] EMPTY_BODY = {};
+    private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
+
+    private final ModelRuntime runtime;
+    private final long launchId;
+    private volatile @Nullable Model model;
+
+    private ModelMain(ModelRuntime runtime, long launchId) {
+        this.runtime = runtime;
+        this.launchId = launchId;
+    }
+
+    /** Arguments: the runtime, the launch id and the worker's slot count. */
+    public static void main(String[] arguments) {
+        Linux.killOnParentExit();
+        Linux.ignoreTerminationSignals();
+        Linux.disableTimerSlack();
+        ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
+        for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
+            int slotIndex = index;
+            Thread.ofPlatform().name("slot-" + index).daemon().start(() -> process.serveConnection(slotIndex));
+        }
+        process.serveConnection(ModelProtocol.CONTROL_INDEX);
+    }
+
+    @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
+    private void serveConnection(int slotIndex) {
+        try {
+            ModelChannel channel = new ModelChannel(launchId, slotIndex);
+            while (true) {
+                serveFrame(channel, channel.readFrame());
+            }
+        } catch (IOException e) {
+            // The worker has closed the connection, or is gone.
+            if (slotIndex == ModelProtocol.CONTROL_INDEX) {
+                System.exit(0);
+            }
+        } catch (RuntimeException | Error e) {
+            e.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private void serveFrame(ModelChannel channel, ModelChannel.Frame frame) throws IOException {
+        try {
+            switch (frame.kind()) {
+                case ModelProtocol.LOAD -> channel.writeBytes(ModelProtocol.LOADED, loadModel(frame.body()));
+                case ModelProtocol.REQUEST ->
+                    runRequest(Objects.requireNonNull(model, "model"), frame.body(), channel::writeResult);
+                default -> channel.writeBytes(ModelProtocol.PROBE, EMPTY_BODY);
+            }
+        } catch (InvalidInputException e) {
+            channel.writeText(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
+        } catch (IOException | RuntimeException | LinkageError e) {
+            channel.writeText(ModelProtocol.FAILED, e.toString());
+        }
+    }
+
+    private static void runRequest(Model loaded, ByteBuffer batch, Model.OutputSink sink) throws IOException {
+        List<Tensor> inputs = TensorBatch.decodeTensors(batch);
+        loaded.getSignature().checkInputs(inputs);
+        loaded.runInference(inputs, sink);
+    }
+
+    /** Returns the body of the {@code LOADED} frame. */
+    private byte[] loadModel(ByteBuffer request) throws IOException {
+        long handOverNanos = request.getLong();
+        long memoryBytes = request.getLong();
+        Model loaded = runtime.loadModel(Path.of(UTF_8.decode(request).toString()), memoryBytes);
+        long warmUpNanos = warmUp(loaded);
+        if (warmUpNanos < REPEATED_WARM_UP_LIMIT_NANOS) {
+            // The first run includes class loading and lazy initialization, so only the second shows the service time.
+            warmUpNanos = Math.min(warmUpNanos, warmUp(loaded));
+        }
+        model = loaded;
+        ByteArrayOutputStream reply = new ByteArrayOutputStream();
+        DataOutputStream output = new DataOutputStream(reply);
+        output.writeLong(warmUpNanos);
+        loaded.getSignature().writeTo(output);
+        SyntheticModel.sleepUntil(handOverNanos + loaded.getMinLoadNanos());
+        return reply.toByteArray();
+    }
+
+    /** Runs a request through the same code as a slot does, and returns its duration. */
+    private static long warmUp(Model loaded) throws IOException {
+        ByteBuffer batch = encodeTensors(loaded.createWarmUpInputs());
+        long startNanos = System.nanoTime();
+        try {
+            runRequest(loaded, batch, ModelMain::encodeTensors);
+        } catch (InvalidInputException e) {
+            // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
+            System.err.println("the model rejects its warm-up inputs: " + e.getMessage());
+        }
+        return System.nanoTime() - startNanos;
+    }
+
+    private static ByteBuffer encodeTensors(List<Tensor> tensors) {
+        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(tensors));
+        TensorBatch.encodeTensors(tensors, batch);
+        return batch.flip();
+    }
+}

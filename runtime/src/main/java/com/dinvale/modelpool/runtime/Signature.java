@@ -1,0 +1,91 @@
+package com.dinvale.modelpool.runtime;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The tensors that a model takes and returns. It avoids protobuf, whose classes would slow a model process's start. */
+public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) {
+    /** A dimension of -1 is variable. An empty {@code shape} accepts any shape, and leaves the check to the model. */
+    public record Entry(String name, DataType dataType, List<Long> shape) {
+        boolean acceptsShape(long[] actual) {
+            boolean accepted = shape.isEmpty() || shape.size() == actual.length;
+            for (int index = 0; accepted && index < shape.size(); index++) {
+                accepted = shape.get(index) < 0 || shape.get(index) == actual[index];
+            }
+            return accepted;
+        }
+    }
+
+    /** Throws {@link InvalidInputException} unless {@code tensors} holds each input once, as declared. */
+    void checkInputs(List<Tensor> tensors) {
+        Set<String> names = new HashSet<>();
+        for (Tensor tensor : tensors) {
+            Entry expected = findInput(tensor.getName());
+            if (!names.add(tensor.getName())) {
+                throw new InvalidInputException("input '" + tensor.getName() + "' is given twice");
+            }
+            if (tensor.getDataType() != expected.dataType() || !expected.acceptsShape(tensor.getShape())) {
+                throw new InvalidInputException("input '" + tensor.getName() + "' has datatype " + tensor.getDataType()
+                        + " and shape " + Arrays.toString(tensor.getShape()) + "; expected " + expected.dataType()
+                        + " and " + expected.shape());
+            }
+        }
+        for (Entry input : inputs) {
+            if (!names.contains(input.name())) {
+                throw new InvalidInputException("input '" + input.name() + "' is missing");
+            }
+        }
+    }
+
+    private Entry findInput(String name) {
+        for (Entry input : inputs) {
+            if (input.name().equals(name)) {
+                return input;
+            }
+        }
+        throw new InvalidInputException("the model has no input '" + name + "'; its inputs are "
+                + inputs.stream().map(Entry::name).toList());
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeUTF(platform);
+        for (List<Entry> entries : List.of(inputs, outputs)) {
+            output.writeInt(entries.size());
+            for (Entry entry : entries) {
+                output.writeUTF(entry.name());
+                output.writeUTF(entry.dataType().name());
+                output.writeInt(entry.shape().size());
+                for (long dimension : entry.shape()) {
+                    output.writeLong(dimension);
+                }
+            }
+        }
+    }
+
+    public static Signature readFrom(DataInput input) throws IOException {
+        return new Signature(input.readUTF(), readEntries(input), readEntries(input));
+    }
+
+    private static List<Entry> readEntries(DataInput input) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            String name = input.readUTF();
+            DataType dataType = DataType.parseName(input.readUTF());
+            List<Long> shape = new ArrayList<>();
+            for (int rank = input.readInt(); rank > 0; rank--) {
+                shape.add(input.readLong());
+            }
+            entries.add(new Entry(name, dataType, shape));
+        }
+        return entries;
+    }
+}

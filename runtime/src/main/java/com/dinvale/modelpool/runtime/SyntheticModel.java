@@ -1,0 +1,115 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** A model with a chosen size, load time and compute time. It answers with the SHA-256 of its header and the input. */
+final class SyntheticModel implements Model {
+    private static final int MAX_HEADER_BYTES = 1 << 20;
+    private static final int WARM_UP_INPUT_BYTES = 16 << 10;
+    private static final Signature SIGNATURE = new Signature(
+            "synthetic",
+            List.of(new Signature.Entry("input", DataType.BYTES, List.of(1L))),
+            List.of(new Signature.Entry("output", DataType.BYTES, List.of(1L))));
+
+    private final byte[] headerLine;
+    private final SyntheticHeader header;
+
+    /** Makes the artifact, and {@code memoryBytes} in all, resident for the life of the process. */
+    SyntheticModel(Path artifact, long memoryBytes) throws IOException {
+        MemorySegment contents;
+        try (FileChannel file = FileChannel.open(artifact)) {
+            contents = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.global());
+        }
+        headerLine = readFirstLine(contents);
+        header = SyntheticHeader.parseHeader(headerLine);
+        contents.load();
+        if (memoryBytes > contents.byteSize()) {
+            // Allocation writes zeros, which makes every page resident.
+            Arena.global().allocate(memoryBytes - contents.byteSize());
+        }
+    }
+
+    private static byte[] readFirstLine(MemorySegment contents) {
+        for (long offset = 0; offset < Math.min(contents.byteSize(), MAX_HEADER_BYTES); offset++) {
+            if (contents.get(JAVA_BYTE, offset) == '\n') {
+                return contents.asSlice(0, offset).toArray(JAVA_BYTE);
+            }
+        }
+        throw new InvalidInputException("a synthetic artifact starts with a line of JSON, but its first "
+                + Math.min(contents.byteSize(), MAX_HEADER_BYTES) + " bytes have no newline");
+    }
+
+    @Override
+    public Signature getSignature() {
+        return SIGNATURE;
+    }
+
+    @Override
+    public long getMinLoadNanos() {
+        return header.loadNanos();
+    }
+
+    @Override
+    public List<Tensor> createWarmUpInputs() {
+        return List.of(Tensor.createBytes("input", new byte[WARM_UP_INPUT_BYTES]));
+    }
+
+    /** Hashing the input is part of the compute time. */
+    @Override
+    public void runInference(List<Tensor> inputs, OutputSink sink) throws IOException {
+        List<Tensor> outputs;
+        if (header.burn()) {
+            try (Arena arena = Arena.ofConfined()) {
+                MemorySegment timespec = arena.allocate(16, 8);
+                long endNanos = Linux.getThreadCpuNanos(timespec) + header.computeNanos();
+                outputs = computeOutputs(inputs);
+                // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
+                for (long remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec);
+                        remainingNanos > 0;
+                        remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec)) {
+                    spinUntil(System.nanoTime() + remainingNanos);
+                }
+            }
+        } else {
+            long endNanos = System.nanoTime() + header.computeNanos();
+            outputs = computeOutputs(inputs);
+            sleepUntil(endNanos);
+        }
+        sink.writeOutputs(outputs);
+    }
+
+    private List<Tensor> computeOutputs(List<Tensor> inputs) {
+        MessageDigest sha256 = Digests.createSha256();
+        sha256.update(headerLine);
+        sha256.update(inputs.getFirst().getData().position(Integer.BYTES));
+        return List.of(Tensor.createBytes(
+                "output", HexFormat.of().formatHex(sha256.digest()).getBytes(US_ASCII)));
+    }
+
+    private static void spinUntil(long endNanos) {
+        while (System.nanoTime() - endNanos < 0) {
+            // Burns CPU time.
+        }
+    }
+
+    static void sleepUntil(long endNanos) {
+        for (long nanos = endNanos - System.nanoTime(); nanos > 0; nanos = endNanos - System.nanoTime()) {
+            LockSupport.parkNanos(nanos);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package com.dinvale.modelpool.worker;
+
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one gateway's link to the dispatch endpoint. */
+final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage> {
+    static final Payloads<ByteBuf> PAYLOADS = new Payloads<>() {
+        @Override
+        public int getByteCount(ByteBuf payload) {
+            return payload.readableBytes();
+        }
+
+        @Override
+        public void release(ByteBuf payload) {
+            payload.release();
+        }
+    };
+
+    private final DispatchEndpoint<ByteBuf> endpoint;
+    private DispatchEndpoint<ByteBuf>.@Nullable Session session;
+
+    GatewaySession(DispatchEndpoint<ByteBuf> endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    @Override
+    public void onOpened(Link<WorkerMessage> link) {
+        session = endpoint.openSession(
+                (message, payload) -> link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER));
+    }
+
+    @Override
+    public void onMessage(GatewayMessage message, ByteBuf payload) {
+        Objects.requireNonNull(session).onMessage(message, message.hasDispatch() ? payload.retain() : null);
+    }
+
+    @Override
+    public void onClosed(String cause) {
+        if (session != null) {
+            session.close();
+        }
+    }
+}

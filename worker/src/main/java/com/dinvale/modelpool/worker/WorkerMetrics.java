@@ -1,0 +1,97 @@
+package com.dinvale.modelpool.worker;
+
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.transport.NodeLoop;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+
+/** The worker's meters. Each reads its value on the worker's loop. */
+final class WorkerMetrics implements MeterBinder {
+    private static final String PREFIX = "modelpool.worker.";
+
+    private final NodeLoop loop;
+    private final WorkerSpec spec;
+    private final WorkerCore<?> core;
+    private final Map<ReplicaFailure.Kind, Long> failureCounts = new EnumMap<>(ReplicaFailure.Kind.class);
+    private boolean bound;
+
+    WorkerMetrics(NodeLoop loop, WorkerSpec spec, WorkerCore<?> core) {
+        this.loop = loop;
+        this.spec = spec;
+        this.core = core;
+    }
+
+    void countFailure(ReplicaFailure.Kind kind) {
+        failureCounts.merge(kind, 1L, Long::sum);
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        if (bound) {
+            return;
+        }
+        bound = true;
+        addGauge(registry, "slots", spec::getSlotCount);
+        addGauge(registry, "busy.slots", core.getSlots()::countBusySlots);
+        addGauge(registry, "unreserved.slots", core.getSlots()::getUnreservedSlots);
+        addGauge(registry, "queued.attempts", core.getSlots()::getQueueLength);
+        addGauge(registry, "memory.limit.bytes", spec::getMemoryBytes);
+        addGauge(registry, "memory.reserved.bytes", core::getReservedBytes);
+        addGauge(registry, "policy.revision", () -> core.getPolicy().getRevision());
+        addGauge(registry, "gateway.links", core.getEndpoint()::getSessionCount);
+        addCounter(registry, "service.seconds", () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
+        addCounter(registry, "queue.seconds", () -> core.getEndpoint().getTotalQueueNanos() / 1e9);
+        for (ReplicaState state : listConstants(ReplicaState.values())) {
+            DoubleSupplier count = () -> core.listReplicas().stream()
+                    .filter(replica -> replica.getState() == state)
+                    .count();
+            addGauge(registry, "replicas", count, "state", formatLabel(state));
+        }
+        for (Completed.Status status : listConstants(Completed.Status.values())) {
+            DoubleSupplier count = () -> core.getEndpoint().getCompletionCount(status);
+            addCounter(registry, "completed.attempts", count, "status", formatLabel(status));
+        }
+        for (Refused.Cause cause : listConstants(Refused.Cause.values())) {
+            DoubleSupplier count = () -> core.getEndpoint().getRefusalCount(cause);
+            addCounter(registry, "refused.attempts", count, "cause", formatLabel(cause));
+        }
+        for (ReplicaFailure.Kind kind : listConstants(ReplicaFailure.Kind.values())) {
+            DoubleSupplier count = () -> failureCounts.getOrDefault(kind, 0L);
+            addCounter(registry, "replica.failures", count, "kind", formatLabel(kind));
+        }
+    }
+
+    /** Drops {@code UNRECOGNIZED}, which protobuf appends to every enum. */
+    private static <E> List<E> listConstants(E[] values) {
+        return Arrays.asList(values).subList(0, values.length - 1);
+    }
+
+    private static String formatLabel(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void addGauge(MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
+        Gauge.builder(PREFIX + name, this, metrics -> loop.callAndWait(value::getAsDouble))
+                .tags(tags)
+                .register(registry);
+    }
+
+    private void addCounter(MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
+        FunctionCounter.builder(PREFIX + name, this, metrics -> loop.callAndWait(value::getAsDouble))
+                .tags(tags)
+                .register(registry);
+    }
+}

@@ -1,0 +1,231 @@
+package com.dinvale.modelpool.worker;
+
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.artifact.WorkerArtifacts;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.RunningNode;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.HttpServer;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import com.dinvale.modelpool.transport.link.LeaderLink;
+import com.dinvale.modelpool.transport.link.LinkProtocol;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.ModelCommand;
+import com.dinvale.modelpool.worker.process.ModelProcesses;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The worker role: a {@link WorkerCore} wired to the leader, the gateways, the artifact cache and model processes. */
+public final class WorkerNode implements RunningNode {
+    private static final long DRAIN_TICK_NANOS = 20_000_000;
+
+    /** Without a leader nothing can replace a replica, so a terminating worker waits only for an election. */
+    private static final long LEADERLESS_DRAIN_NANOS = 2_000_000_000;
+
+    /** After the drain timeout, the time for attempts in hand to finish. */
+    private static final long FINISH_TIMEOUT_NANOS = 15_000_000_000L;
+
+    private static final int MAX_HTTP_BODY_BYTES = 1024;
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+
+    private final NodeLoop loop;
+    private final NodeSettings node;
+    private final WorkerSettings settings;
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final WorkerSpec spec;
+    private final WorkerArtifacts artifacts;
+    private final ModelProcesses processes;
+    private final WorkerCore<ByteBuf> core;
+    private final WorkerMetrics metrics;
+    private final LeaderLink leader;
+    private boolean terminating;
+
+    /** Returns once the worker listens on all of its ports. */
+    public static WorkerNode start(NodeSettings node, WorkerSettings settings) {
+        NodeLoop loop = new NodeLoop("worker");
+        try {
+            return loop.callAndWait(() -> new WorkerNode(loop, node, settings));
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+    }
+
+    private WorkerNode(NodeLoop loop, NodeSettings node, WorkerSettings settings) {
+        this.loop = loop;
+        this.node = node;
+        this.settings = settings;
+        Transport transport = new Transport(loop, node.security());
+        // The ports come first: a second worker with the same options must fail before it touches the first one's
+        // files.
+        Transport.Listener links = LinkProtocol.createDispatch()
+                .listen(transport, node.getListenAddress(settings.linkPort()), this::createGatewaySession);
+        Transport.Listener http = HttpServer.listen(
+                transport,
+                node.getListenAddress(node.httpPort()),
+                MAX_HTTP_BODY_BYTES,
+                new NodeEndpoints(node.security(), this::isReady, this::bindMeters));
+
+        CpuIsolation isolation = new CpuIsolation(
+                settings.isolation(), settings.slotCount(), node.id().hashCode());
+        artifacts = new WorkerArtifacts(
+                node,
+                settings.transfer(),
+                loop,
+                request -> sendToLeader(NodeMessage.newBuilder().setTracker(request)),
+                isolation::registerLoaderThread);
+        ModelCommand command = new ModelCommand(
+                node.dataDirectory().resolve("run"),
+                settings.slotCount(),
+                settings.modelJavaOptions(),
+                findCacheDirectory());
+        processes = new ModelProcesses(loop, command, isolation, settings.loadTimeout());
+        spec = WorkerSpec.newBuilder()
+                .setLinkAddress(node.getAdvertisedAddress(links.getPort()).toString())
+                .setArtifactAddress(artifacts.getAdvertisedAddress().toString())
+                .setHttpAddress(node.getAdvertisedAddress(http.getPort()).toString())
+                .setZone(settings.zone())
+                .setSlotCount(settings.slotCount())
+                .setMemoryBytes(settings.memoryBytes())
+                .setMaxModels(settings.maxModels())
+                .build();
+        LeaderSession session = new LeaderSession();
+        core = new WorkerCore<>(
+                node.id(), spec, loop, new ProcessHost(loop, artifacts, processes), GatewaySession.PAYLOADS, session);
+        metrics = new WorkerMetrics(loop, spec, core);
+        leader = new LeaderLink(transport, settings.controllers(), session);
+        LOG.info(
+                "worker has {} slots and {} bytes for up to {} models, and listens on {}",
+                spec.getSlotCount(),
+                spec.getMemoryBytes(),
+                spec.getMaxModels(),
+                spec.getLinkAddress());
+    }
+
+    private static @Nullable Path findCacheDirectory() {
+        String directory = System.getProperty("modelpool.cache");
+        return directory == null ? null : Path.of(directory);
+    }
+
+    private GatewaySession createGatewaySession() {
+        return new GatewaySession(core.getEndpoint());
+    }
+
+    private void bindMeters(MeterRegistry registry) {
+        metrics.bindTo(registry);
+        artifacts.bindTo(registry);
+    }
+
+    private boolean isReady() {
+        return !terminating && core.getPolicy().getRevision() > 0;
+    }
+
+    private boolean sendToLeader(NodeMessage.Builder message) {
+        return leader.send(message);
+    }
+
+    /** Keeps serving until the leader has moved every replica, or until the drain timeout. */
+    @Override
+    public void drainAndStop() {
+        CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+        loop.execute(() -> {
+            LOG.info("terminating; {} replicas remain", core.listReplicas().size());
+            terminating = true;
+            core.startTermination();
+            long nowNanos = loop.getNanos();
+            checkDrain(drained, nowNanos + settings.drainTimeout().toNanos(), nowNanos);
+        });
+        drained.join();
+        artifacts.close();
+        loop.close();
+    }
+
+    private void checkDrain(CompletableFuture<@Nullable Void> drained, long deadlineNanos, long leaderSeenNanos) {
+        long nowNanos = loop.getNanos();
+        if (core.isEmpty() || nowNanos - deadlineNanos > FINISH_TIMEOUT_NANOS) {
+            LOG.info("stopping with {} replicas", core.listReplicas().size());
+            processes.close();
+            leader.close();
+            drained.complete(null);
+            return;
+        }
+        if (nowNanos - deadlineNanos >= 0 || nowNanos - leaderSeenNanos > LEADERLESS_DRAIN_NANOS) {
+            core.drainReplicas();
+        }
+        long seenNanos = leader.isConnected() ? nowNanos : leaderSeenNanos;
+        loop.schedule(DRAIN_TICK_NANOS, () -> checkDrain(drained, deadlineNanos, seenNanos));
+    }
+
+    private final class LeaderSession implements LeaderLink.Listener, WorkerCore.LeaderOutput {
+        @Override
+        public NodeHello createHello() {
+            return NodeHello.newBuilder()
+                    .setNodeId(node.id())
+                    .setIncarnation(incarnation)
+                    .setClusterId(core.getPolicy().getPolicy().getClusterId())
+                    .setWorker(spec)
+                    .build();
+        }
+
+        @Override
+        public long getPolicyRevision() {
+            return core.getPolicy().getRevision();
+        }
+
+        @Override
+        public void onWelcome(Welcome welcome) {
+            artifacts.onLeaderSession();
+            core.onLeaderWelcome();
+        }
+
+        @Override
+        public void onLeaderMessage(ControllerMessage message) {
+            switch (message.getBodyCase()) {
+                case POLICY_UPDATE -> core.applyPolicyUpdate(message.getPolicyUpdate());
+                case ASSIGNMENT -> core.applyAssignment(message.getAssignment());
+                case TRACKER -> artifacts.onTrackerReply(message.getTracker());
+                default -> {}
+            }
+        }
+
+        @Override
+        public void onLeaderLost() {
+            artifacts.onLeaderLost();
+        }
+
+        @Override
+        public boolean sendReport(WorkerReport report) {
+            return sendToLeader(NodeMessage.newBuilder().setWorkerReport(report));
+        }
+
+        @Override
+        public void onPolicyApplied() {
+            sendToLeader(NodeMessage.newBuilder());
+        }
+
+        @Override
+        public void onFailure(ReplicaFailure failure) {
+            metrics.countFailure(failure.getKind());
+            LOG.warn(
+                    "replica of {} at {} failed: {}: {}",
+                    failure.getModel(),
+                    failure.getDigest(),
+                    failure.getKind(),
+                    failure.getMessage());
+        }
+    }
+}

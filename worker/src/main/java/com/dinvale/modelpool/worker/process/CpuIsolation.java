@@ -1,0 +1,137 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.runtime.Linux;
+import java.io.File;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps other work off the CPU time of critical models.
+ *
+ * <ul>
+ *   <li>Affinity, if the worker has exactly one CPU per slot: each slot is a CPU. Loads and a model process's other
+ *       threads run on the replica's exclusive slots if it has any, and otherwise on the shared slots.
+ *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
+ *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
+ *       slot cannot starve it.
+ * </ul>
+ */
+public final class CpuIsolation {
+    private static final int BACKGROUND_NICE = 10;
+    private static final Logger LOG = LoggerFactory.getLogger(CpuIsolation.class);
+
+    /** How non-critical work is ranked. journal/cpu-isolation.md has the measurements. */
+    public enum Mode {
+        /** Neither affinity nor priorities; for comparisons only, because a load then stretches critical requests. */
+        NONE,
+        NICE,
+        /**
+         * {@code SCHED_IDLE}, which any other thread preempts at once. Off by default, because any other busy process in
+         * the session starves the non-critical models; use it on a machine that runs only workers.
+         */
+        IDLE
+    }
+
+    private final Mode mode;
+
+    /** Empty if slots are not bound to CPUs. */
+    private final int[] cpuBySlot;
+
+    private final Set<Integer> loaderThreadIds = ConcurrentHashMap.newKeySet();
+    private volatile BitSet loaderSlots = new BitSet();
+
+    /** {@code rotation} varies the CPU of slot 0, so that workers that do share their CPUs spread their reserves. */
+    public CpuIsolation(Mode mode, int slotCount, int rotation) {
+        this.mode = mode;
+        int[] cpus = Linux.getAffinity().stream().toArray();
+        cpuBySlot = new int[mode != Mode.NONE && cpus.length == slotCount && slotCount > 1 ? slotCount : 0];
+        for (int index = 0; index < cpuBySlot.length; index++) {
+            cpuBySlot[index] = cpus[Math.floorMod((long) index + rotation, slotCount)];
+        }
+    }
+
+    boolean bindsSlots() {
+        return cpuBySlot.length > 0;
+    }
+
+    /** Makes the calling thread a loader, which fetches or hashes artifacts. */
+    public void registerLoaderThread() {
+        try {
+            int threadId = Linux.getThreadId();
+            loaderThreadIds.add(threadId);
+            setPriority(threadId, false);
+            bindThread(threadId, loaderSlots);
+        } catch (IOException e) {
+            LOG.warn("cannot lower the priority of a loader thread: {}", e.toString());
+        }
+    }
+
+    void setLoaderSlots(BitSet slots) {
+        loaderSlots = slots;
+        // The id of a thread that has exited may belong to another process by now.
+        loaderThreadIds.removeIf(threadId -> !new File("/proc/self/task/" + threadId).exists());
+        loaderThreadIds.forEach(threadId -> bindThread(threadId, slots));
+    }
+
+    /** Returns false if the process keeps a lower priority than it should have. */
+    boolean setProcessPriority(long pid, boolean critical) {
+        boolean applied = setPriority((int) pid, critical);
+        visitThreads(pid, threadId -> setPriority(threadId, critical));
+        return applied;
+    }
+
+    /** Binds each slot's thread to that slot, and the other threads to {@code homeSlots}. */
+    void bindProcess(long pid, Map<Integer, Integer> slotByThreadId, BitSet homeSlots) {
+        if (bindsSlots()) {
+            visitThreads(pid, threadId -> {
+                Integer slotIndex = slotByThreadId.get(threadId);
+                BitSet slots = slotIndex == null ? homeSlots : new BitSet();
+                if (slotIndex != null) {
+                    slots.set(slotIndex);
+                }
+                bindThread(threadId, slots);
+            });
+        }
+    }
+
+    private boolean setPriority(int threadId, boolean critical) {
+        return switch (mode) {
+            case NONE -> true;
+            case NICE -> Linux.setNice(threadId, critical ? 0 : BACKGROUND_NICE);
+            case IDLE -> Linux.setIdlePolicy(threadId, !critical);
+        };
+    }
+
+    /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */
+    private void bindThread(int threadId, BitSet slots) {
+        if (bindsSlots()) {
+            BitSet cpus = new BitSet();
+            for (int index = 0; index < cpuBySlot.length; index++) {
+                cpus.set(cpuBySlot[index], slots.isEmpty() || slots.get(index));
+            }
+            Linux.setAffinity(threadId, cpus);
+        }
+    }
+
+    /** A new thread inherits from its creator, so the listing repeats until it shows no thread that is unvisited. */
+    private static void visitThreads(long pid, IntConsumer visitor) {
+        Set<String> visited = new HashSet<>();
+        int previousCount;
+        do {
+            previousCount = visited.size();
+            for (String name : Objects.requireNonNullElse(new File("/proc/" + pid + "/task").list(), new String[0])) {
+                if (visited.add(name)) {
+                    visitor.accept(Integer.parseInt(name));
+                }
+            }
+        } while (visited.size() > previousCount);
+    }
+}

@@ -1,0 +1,117 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.ModelMain;
+import com.dinvale.modelpool.runtime.ModelRuntime;
+import java.io.File;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/** The command line of a model process. */
+public final class ModelCommand {
+    /** See journal/model-process-footprint.md for what each option gains. */
+    private static final List<String> JVM_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=1",
+            "-XX:-UsePerfData",
+            "-XX:ReservedCodeCacheSize=16m",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
+            "-XX:GuaranteedSafepointInterval=0",
+            "-XX:AsyncDeflationInterval=0",
+            "-XX:+DisableAttachMechanism",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-CreateCoredumpOnCrash",
+            "-XX:+ErrorFileToStderr",
+            "-Xrs",
+            "-Xlog:disable",
+            "-Xms4m",
+            "-Xmn1m",
+            "-Xmx1g");
+
+    private final Path workingDirectory;
+    private final int slotCount;
+    private final List<String> extraOptions;
+    private final @Nullable Path cacheDirectory;
+
+    /** {@code cacheDirectory} may hold the ahead-of-time caches that {@link ModelTraining} creates. */
+    public ModelCommand(
+            Path workingDirectory, int slotCount, List<String> extraOptions, @Nullable Path cacheDirectory) {
+        this.workingDirectory = workingDirectory;
+        this.slotCount = slotCount;
+        this.extraOptions = List.copyOf(extraOptions);
+        this.cacheDirectory = cacheDirectory;
+    }
+
+    Path getWorkingDirectory() {
+        return workingDirectory;
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    static Path getCacheFile(Path cacheDirectory) {
+        return cacheDirectory.resolve("model.aot");
+    }
+
+    /** The process inherits the worker's log, and nothing of its environment or arguments. */
+    ProcessBuilder createBuilder(ModelRuntime runtime, long launchId) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JVM_OPTIONS);
+        if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
+            command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
+        }
+        command.addAll(extraOptions);
+        command.addAll(List.of(
+                "-cp",
+                createClassPath(runtime),
+                ModelMain.class.getName(),
+                runtime.name().toLowerCase(Locale.ROOT),
+                Long.toString(launchId),
+                Integer.toString(slotCount)));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(workingDirectory.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().clear();
+        builder.environment().put("LC_ALL", "C.UTF-8");
+        builder.environment().put("MALLOC_ARENA_MAX", "1");
+        return builder;
+    }
+
+    /** Lists only the jars that the runtime needs, because a JVM opens and checks each at its start. */
+    private static String createClassPath(ModelRuntime runtime) {
+        Stream<Class<?>> classes = Stream.of(ModelMain.class, Tensor.class, JsonParser.class);
+        return (runtime == ModelRuntime.ONNX
+                        ? Stream.concat(classes, Stream.of(ai.onnxruntime.OrtException.class))
+                        : classes)
+                .map(ModelCommand::findLocation)
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private static String findLocation(Class<?> type) {
+        try {
+            return Path.of(type.getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI())
+                    .toString();
+        } catch (URISyntaxException e) {
+            throw new OperationFailedException("cannot locate the jar of " + type.getName(), e);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.residency.ReplicaHost;
+import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ModelProtocol;
+import com.dinvale.modelpool.transport.NodeLoop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
+public final class ModelProcesses implements AutoCloseable {
+    final NodeLoop loop;
+    final ModelCommand command;
+    final CpuIsolation isolation;
+    final Duration loadTimeout;
+
+    /** Starts processes and sets their priorities. Its thread never exits, because that would kill them. */
+    final ExecutorService launcher = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("launcher").daemon().factory());
+
+    private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
+    private final Channel listener;
+    private final int directoryDescriptor;
+    private final Scheduler.Timer watchdog;
+    private long nextLaunchId = 1;
+
+    public ModelProcesses(NodeLoop loop, ModelCommand command, CpuIsolation isolation, Duration loadTimeout) {
+        this.loop = loop;
+        this.command = command;
+        this.isolation = isolation;
+        this.loadTimeout = loadTimeout;
+        Path directory = command.getWorkingDirectory();
+        try {
+            deleteTree(directory);
+            Files.createDirectories(directory.getParent());
+            Files.createDirectory(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            directoryDescriptor = Linux.openDirectory(directory);
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
+        }
+        // A socket's path is limited to 107 bytes, which a data directory may exceed.
+        listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
+        watchdog = loop.scheduleRepeating(
+                ProcessWatchdog.TICK_NANOS,
+                () -> List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::checkHealth));
+    }
+
+    static void deleteTree(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    private Channel listen(String socketPath) {
+        Channel channel = new ServerBootstrap()
+                .group(loop.getEventLoop())
+                .channel(EpollServerDomainSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel accepted) {
+                        accepted.pipeline().addLast(new ModelConnection(accepted, processesByLaunchId::get));
+                    }
+                })
+                .register()
+                .channel();
+        ChannelFuture bound = channel.bind(new DomainSocketAddress(socketPath));
+        if (!bound.isSuccess()) {
+            channel.close();
+            throw new OperationFailedException(
+                    "cannot create a socket in " + command.getWorkingDirectory() + ": " + bound.cause(), bound.cause());
+        }
+        return channel;
+    }
+
+    /** Returns a process that has not been started. */
+    public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events) {
+        ModelProcess process = new ModelProcess(this, nextLaunchId, model, events);
+        processesByLaunchId.put(nextLaunchId++, process);
+        return process;
+    }
+
+    void removeProcess(long launchId) {
+        processesByLaunchId.remove(launchId);
+    }
+
+    /** Moves every thread to the CPUs of its slots. Follows each change of the exclusive slots or of the threads. */
+    void updateAffinities() {
+        if (!isolation.bindsSlots()) {
+            return;
+        }
+        BitSet sharedSlots = new BitSet();
+        sharedSlots.set(0, command.getSlotCount());
+        processesByLaunchId.values().forEach(process -> sharedSlots.andNot(process.getExclusiveSlots()));
+        BitSet loaderSlots = (BitSet) sharedSlots.clone();
+        for (ModelProcess process : processesByLaunchId.values()) {
+            process.bindThreads(sharedSlots);
+            if (process.isAwaitingArtifact()) {
+                loaderSlots.or(process.getExclusiveSlots());
+            }
+        }
+        launcher.execute(() -> isolation.setLoaderSlots(loaderSlots));
+    }
+
+    /** Kills every process. */
+    @Override
+    public void close() {
+        watchdog.cancel();
+        List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::stopProcess);
+        listener.close().addListener(closed -> Linux.closeDescriptor(directoryDescriptor));
+    }
+}
