@@ -179,8 +179,9 @@ final class GrpcConnection extends Http2ConnectionHandler {
 
     private void writeEnd(Http2Stream stream, Http2Headers trailers) {
         ChannelHandlerContext context = getContext();
+        boolean receiving = stream.state() == Http2Stream.State.OPEN && !Objects.equals(stream, endingStream);
         var written = encoder().writeHeaders(context, stream.id(), trailers, 0, true, context.newPromise());
-        if (stream.state() == Http2Stream.State.OPEN && !Objects.equals(stream, endingStream)) {
+        if (receiving) {
             // Tells a client that is still sending to stop.
             written.addListener(done -> resetStream(stream, Http2Error.NO_ERROR));
         }

@@ -20,6 +20,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -291,6 +292,8 @@ final class RestConnection extends HttpRequestDecoder {
         replyPending = false;
         if (!written.isSuccess() || (!keepAlive && !receiving)) {
             client.channel.close();
+        } else if (!keepAlive) {
+            ((DuplexChannel) client.channel).shutdownOutput();
         } else if (!decoding && actualReadableBytes() > 0) {
             state.loop.execute(() -> {
                 client.setBlocked(false);

@@ -12,13 +12,14 @@ import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
 
 /** The {@code data} array of a tensor. NaN and the infinities are written as strings, and read quoted or bare. */
 final class JsonElements {
@@ -47,7 +48,7 @@ final class JsonElements {
                 if (token != JsonToken.VALUE_STRING) {
                     return false;
                 }
-                readText(parser, target);
+                readText(parser, name, target);
             }
             case BOOL -> {
                 if (!token.isBoolean()) {
@@ -76,17 +77,22 @@ final class JsonElements {
         return true;
     }
 
-    private static void readText(JsonParser parser, ByteBuf target) {
+    private static void readText(JsonParser parser, String name, ByteBuf target) {
         int startIndex = target.writeIntLE(0).writerIndex();
-        if (!(target instanceof CompositeByteBuf)) {
-            target.writeBytes(parser.getString().getBytes(UTF_8));
-        } else {
-            // Streams the text, so that a long one is never on the heap.
-            try (Writer writer = new OutputStreamWriter(new ByteBufOutputStream(target), UTF_8)) {
-                parser.readString(writer);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        try {
+            if (target instanceof CompositeByteBuf) {
+                // Streams the text of a large body, so that it is never on the heap.
+                try (Writer writer = new OutputStreamWriter(new ByteBufOutputStream(target), UTF_8.newEncoder())) {
+                    parser.readString(writer);
+                }
+            } else {
+                target.writeBytes(UTF_8.newEncoder()
+                        .encode(CharBuffer.wrap(
+                                parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength())));
             }
+        } catch (IOException | JacksonIOException e) {
+            throw new InvalidInputException(
+                    "'data' of input '" + name + "' has a string with an unpaired surrogate", e);
         }
         target.setIntLE(startIndex - Integer.BYTES, target.writerIndex() - startIndex);
     }

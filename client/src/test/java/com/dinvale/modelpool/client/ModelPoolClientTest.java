@@ -1,0 +1,200 @@
+package com.dinvale.modelpool.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.client.InferenceReply.Fallback;
+import com.dinvale.modelpool.client.InferenceReply.Overload;
+import com.dinvale.modelpool.client.InferenceReply.Result;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import com.dinvale.modelpool.transport.Security;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ModelPoolClientTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final InferenceRequest REQUEST = createRequest(new byte[10], TIMEOUT);
+
+    @AutoClose
+    private final ScriptedGateway first = new ScriptedGateway(0, Security.LOOPBACK);
+
+    @AutoClose
+    private final ScriptedGateway second = new ScriptedGateway(0, Security.LOOPBACK);
+
+    private static InferenceRequest createRequest(byte[] element, Duration timeout) {
+        return InferenceRequest.create("model", List.of(Tensor.createBytes("input", element)), timeout);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); Thread.sleep(2)) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+        }
+    }
+
+    private ModelPoolClient connectToBoth() throws InterruptedException {
+        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address, second.address)).build();
+        waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result && !first.arrivalNanos.isEmpty() && !second.arrivalNanos.isEmpty());
+        first.arrivalNanos.clear();
+        return client;
+    }
+
+    private static List<CompletableFuture<InferenceReply>> startCalls(ModelPoolClient client, int callCount) {
+        return IntStream.range(0, callCount).mapToObj(index -> client.inferAsync(REQUEST)).toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 4 << 20, 40 << 20})
+    void returnsOutputsAndSendsItsRemainingTime(int elementBytes) throws InterruptedException {
+        byte[] element = new byte[elementBytes];
+        new Random(1).nextBytes(element);
+        InferenceRequest request = createRequest(element, TIMEOUT);
+        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+            Result result = (Result) client.infer(request);
+            assertThat(result.digest()).isEqualTo(ScriptedGateway.DIGEST);
+            assertThat(result.outputs().getFirst().getData()).isEqualTo(request.inputs().getFirst().getData());
+            assertThat(first.lastTimeoutNanos).isBetween(TIMEOUT.toNanos() / 2, TIMEOUT.toNanos());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Reason.class)
+    void mapsEveryReasonToItsOutcome(Reason reason) throws InterruptedException {
+        Failure failure = new Failure(reason, reason + ": é + 100%", "manual review", reason.getOutcome() == Outcome.OVERLOAD ? 60_000 : 0);
+        first.failure = failure;
+        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+            switch (reason.getOutcome()) {
+                case OVERLOAD -> assertThat(client.infer(REQUEST)).isEqualTo(new Overload(failure));
+                case FALLBACK -> assertThat(client.infer(REQUEST)).isEqualTo(new Fallback(failure));
+                case INVALID -> assertThatThrownBy(() -> client.infer(REQUEST)).isInstanceOfSatisfying(InvalidRequestException.class, e -> assertThat(e.getFailure()).isEqualTo(failure));
+            }
+            assertThat(first.arrivalNanos).hasSize(1);
+        }
+    }
+
+    @Test
+    void ownTimerProducesTheFallbackWhenEveryGatewayIsPaused() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.pause();
+            second.pause();
+            assertThat(client.infer(createRequest(new byte[1], Duration.ofMillis(200)))).isInstanceOfSatisfying(Fallback.class, reply -> assertThat(reply.failure().reason()).isEqualTo(Reason.DEADLINE));
+        }
+    }
+
+    @Test
+    void failsOverFromAPausedGatewayAndReturnsToIt() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.pause();
+            assertThat(startCalls(client, 100)).allMatch(reply -> reply.orTimeout(8, TimeUnit.SECONDS).join() instanceof Result);
+            first.resume();
+            second.close();
+            assertThat(client.infer(REQUEST)).isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
+    void failsOverFromADeadGatewayAndReconnects() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.holding = true;
+            var replies = startCalls(client, 100);
+            waitUntil(() -> !first.arrivalNanos.isEmpty());
+            first.close();
+            assertThat(replies).allMatch(reply -> reply.join() instanceof Result);
+            try (ScriptedGateway restarted = new ScriptedGateway(first.address.port(), Security.LOOPBACK)) {
+                waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result && !restarted.arrivalNanos.isEmpty());
+            }
+        }
+    }
+
+    @Test
+    void lostAttemptIsNeverReportedAsAnOverload() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.holding = true;
+            second.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "manual-review", 60_000);
+            var replies = startCalls(client, 2);
+            waitUntil(() -> !first.arrivalNanos.isEmpty());
+            first.close();
+            assertThat(replies.stream().map(CompletableFuture::join)).hasAtLeastOneElementOfType(Fallback.class);
+        }
+    }
+
+    @Test
+    void avoidsAGatewayDuringItsPushback() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.failure = new Failure(Reason.POLICY_STALE, "POLICY_STALE", "", 60_000);
+            for (int count = 0; count < 50; count++) {
+                assertThat(client.infer(REQUEST)).isInstanceOf(Result.class);
+            }
+            assertThat(first.arrivalNanos).hasSize(1);
+        }
+    }
+
+    @Test
+    void retriesAnOverloadOnlyAfterItsPushbackAndWithinTheBudget() throws InterruptedException {
+        first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 50);
+        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+            assertThat(client.infer(REQUEST)).isInstanceOf(Overload.class);
+            assertThat(first.arrivalNanos.get(1) - first.arrivalNanos.get(0)).isGreaterThan(50_000_000L);
+            assertThat(startCalls(client, 1000)).allMatch(reply -> reply.join() instanceof Overload);
+            assertThat(first.arrivalNanos.size()).isBetween(1004, 1001 + 10 + 100);
+
+            first.arrivalNanos.clear();
+            client.infer(InferenceRequest.create("another", REQUEST.inputs(), TIMEOUT));
+            assertThat(first.arrivalNanos).as("attempts of a model with its own budget").hasSize(4);
+        }
+    }
+
+    @Test
+    void cancellationAndCloseEndTheCall() throws InterruptedException {
+        first.holding = true;
+        CompletableFuture<InferenceReply> pending;
+        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build();
+        try (client) {
+            CompletableFuture<InferenceReply> cancelled = client.inferAsync(REQUEST);
+            pending = client.inferAsync(REQUEST);
+            waitUntil(() -> first.arrivalNanos.size() == 2);
+            cancelled.cancel(false);
+            waitUntil(() -> first.cancelCount.get() == 1);
+        }
+        assertThat(pending).succeedsWithin(TIMEOUT).isInstanceOf(Fallback.class);
+        assertThatThrownBy(() -> client.inferAsync(REQUEST)).hasMessageContaining("closed");
+    }
+
+    @Test
+    void namesAnUnreachableGatewayInAnOverload() throws InterruptedException {
+        first.close();
+        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+            assertThat(((Overload) client.infer(REQUEST)).failure().message()).contains(first.address.toString(), "refused");
+        }
+    }
+
+    @Test
+    void usesTlsAndChecksTheCertificate(@TempDir Path directory) throws InterruptedException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        authority.issueCertificate(NodeRole.GATEWAY, List.of("127.0.0.1"), Duration.ofDays(1), directory.resolve("gateway"));
+        Path otherAuthority = new CertificateAuthority(directory.resolve("other")).getCertificateFile();
+        try (ScriptedGateway gateway = new ScriptedGateway(0, new Security(directory.resolve("gateway"), false));
+                ModelPoolClient trusting = ModelPoolClient.builder(List.of(gateway.address)).useTls(authority.getCertificateFile()).build();
+                ModelPoolClient distrusting = ModelPoolClient.builder(List.of(gateway.address)).useTls(otherAuthority).build()) {
+            assertThat(trusting.infer(createRequest(new byte[1 << 20], TIMEOUT))).isInstanceOf(Result.class);
+            assertThat(((Overload) distrusting.infer(REQUEST)).failure().message()).containsIgnoringCase("cert");
+            assertThat(gateway.arrivalNanos).hasSize(1);
+        }
+    }
+}

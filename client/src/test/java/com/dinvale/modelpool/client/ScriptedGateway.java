@@ -1,0 +1,121 @@
+package com.dinvale.modelpool.client;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.InferenceCall;
+import com.dinvale.modelpool.gateway.frontend.Frontend;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A real front end whose backend returns the inputs, fails, or never answers, and whose thread can be paused. */
+final class ScriptedGateway implements InferenceBackend, AutoCloseable {
+    static final String DIGEST = "sha256:" + "cd".repeat(32);
+
+    final NodeLoop loop = new NodeLoop("scripted-gateway");
+    final List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
+    final AtomicInteger cancelCount = new AtomicInteger();
+    final Frontend frontend;
+    final Address address;
+    volatile Failure failure;
+    volatile boolean holding;
+    volatile long lastTimeoutNanos;
+    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+    private boolean closed;
+
+    ScriptedGateway(int port, Security security) {
+        frontend = Frontend.start(
+                new Transport(loop, security),
+                this,
+                new Frontend.Settings(new Address("127.0.0.1", 0), new Address("127.0.0.1", port), false),
+                new NodeEndpoints(security, () -> true, registry -> {}));
+        address = new Address("127.0.0.1", frontend.getGrpcPort());
+    }
+
+    /** Blocks the event loop, as SIGSTOP does. */
+    void pause() {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        loop.execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+    }
+
+    void resume() {
+        resumed.complete(null);
+    }
+
+    @Override
+    public CallHandle startCall(InferenceCall call) {
+        lastTimeoutNanos = call.getTimeoutNanos();
+        Failure scripted = failure;
+        boolean held = holding;
+        CallHandle handle = new CallHandle() {
+            @Override
+            public void submitInputs(ByteBuf inputs) {
+                if (!held) {
+                    call.onResult(DIGEST, inputs);
+                }
+                inputs.release();
+            }
+
+            @Override
+            public void rejectInputs(Failure invalid) {
+                call.onFailure(invalid);
+            }
+
+            @Override
+            public void cancel() {
+                cancelCount.incrementAndGet();
+            }
+        };
+        arrivalNanos.add(System.nanoTime());
+        if (scripted == null) {
+            call.onAdmitted(handle);
+        } else {
+            call.onFailure(scripted);
+        }
+        return handle;
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public PolicySnapshot getPolicy() {
+        return PolicySnapshot.NONE;
+    }
+
+    @Override
+    public boolean isModelReady(String modelName, String digest) {
+        return true;
+    }
+
+    @Override
+    public ModelSignature findSignature(String modelName, String digest) {
+        return null;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            resume();
+            frontend.close();
+            loop.close();
+        }
+    }
+}

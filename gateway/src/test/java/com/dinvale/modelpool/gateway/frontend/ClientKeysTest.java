@@ -1,0 +1,105 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
+import com.dinvale.modelpool.api.proto.inference.ServerMetadataRequest;
+import com.dinvale.modelpool.api.proto.inference.ServerReadyRequest;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientKeysTest {
+    @AutoClose
+    private final FrontendFixture fixture = new FrontendFixture(true);
+
+    private static ClientKey createKey(String key, String model) {
+        return ClientKey.newBuilder()
+                .setName("name-of-" + model)
+                .setKeySha256(ByteString.copyFrom(Digests.createSha256().digest(key.getBytes(UTF_8))))
+                .addModels(model)
+                .build();
+    }
+
+    @BeforeEach
+    void addKeys() {
+        fixture.setClientKeys(createKey("one", "echo"), createKey("all", "*"));
+    }
+
+    private int postWithKey(String authorization, String model) {
+        return fixture.send(fixture.createRequest("/v2/models/" + model + "/infer")
+                        .header("Authorization", authorization)
+                        .POST(BodyPublishers.ofString(RestProtocolTest.BODY)))
+                .statusCode();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Bearer one, echo, 200, 0",
+        "bearer all, echo, 200, 0",
+        "Bearer one, hold, 403, 7",
+        "Bearer one, absent, 403, 7",
+        "Bearer all, absent, 404, 5",
+        "Bearer wrong, echo, 401, 16",
+        "one, echo, 401, 16",
+        "Bearer, absent, 401, 16"
+    })
+    void checksInferenceAndMetadataOnBothProtocols(
+            String authorization, String model, int httpStatus, String grpcStatus) throws IOException {
+        assertThat(postWithKey(authorization, model)).isEqualTo(httpStatus);
+        assertThat(fixture.send(fixture.createRequest("/v2/models/" + model).header("Authorization", authorization))
+                        .statusCode())
+                .isEqualTo(httpStatus);
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            assertThat(client.callMethod(
+                                    "ModelInfer",
+                                    RawGrpcClient.createRequest(model, new byte[1]),
+                                    "authorization",
+                                    authorization)
+                            .trailers())
+                    .containsEntry("grpc-status", grpcStatus);
+            assertThat(client.callMethod(
+                                    "ModelMetadata",
+                                    ModelMetadataRequest.newBuilder().setName(model),
+                                    "authorization",
+                                    authorization)
+                            .trailers())
+                    .containsEntry("grpc-status", grpcStatus);
+        }
+        assertThat(fixture.admissionCount).hasValue(httpStatus == 200 ? 2 : 0);
+    }
+
+    @Test
+    void onlyHealthNeedsNoKey() throws IOException {
+        assertThat(fixture.send(fixture.createRequest("/v2/health/ready")).statusCode())
+                .isEqualTo(200);
+        assertThat(fixture.send(fixture.createRequest("/v2")).statusCode()).isEqualTo(401);
+        assertThat(fixture.postJson("echo", RestProtocolTest.BODY).statusCode()).isEqualTo(401);
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            assertThat(client.callMethod("ServerReady", ServerReadyRequest.newBuilder())
+                            .trailers())
+                    .containsEntry("grpc-status", "0");
+            assertThat(client.callMethod("ServerMetadata", ServerMetadataRequest.newBuilder())
+                            .trailers())
+                    .containsEntry("grpc-status", "16");
+            assertThat(client.callMethod("ModelInfer", RawGrpcClient.createRequest("echo", new byte[1]))
+                            .trailers())
+                    .containsEntry("grpc-status", "16");
+        }
+    }
+
+    @Test
+    void removedKeyStopsWorkingOnAnOpenConnection() {
+        assertThat(postWithKey("Bearer one", "echo")).isEqualTo(200);
+        fixture.setClientKeys(createKey("all", "*"));
+        assertThat(postWithKey("Bearer one", "echo")).isEqualTo(401);
+    }
+}

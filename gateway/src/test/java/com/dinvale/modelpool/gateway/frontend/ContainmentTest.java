@@ -1,0 +1,201 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest;
+import static com.dinvale.modelpool.gateway.frontend.RestProtocolTest.BODY;
+import static com.dinvale.modelpool.gateway.frontend.RestProtocolTest.formatRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ContainmentTest {
+    private final FrontendFixture fixture = new FrontendFixture(false);
+    private final List<AutoCloseable> clients = new ArrayList<>();
+
+    private RawGrpcClient connectGrpc() throws IOException {
+        RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort());
+        clients.add(client);
+        return client;
+    }
+
+    private Socket sendRest(String text) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), fixture.frontend.getHttpPort());
+        clients.add(socket);
+        socket.setSoTimeout((int) FrontendFixture.TIMEOUT.toMillis());
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    @AfterEach
+    void checkNothingLeaks() throws Exception {
+        try (fixture) {
+            for (AutoCloseable client : clients) {
+                client.close();
+            }
+            fixture.waitUntilIdle();
+        }
+    }
+
+    @Test
+    void resetAndDisconnectCancelTheCall() throws IOException {
+        RawGrpcClient grpc = connectGrpc();
+        for (int count = 1; count <= 500; count++) {
+            grpc.writeFrame(
+                    Http2FrameTypes.RST_STREAM, 0, grpc.sendInference(createRequest("hold", new byte[10])), new byte[] {
+                        0, 0, 0, 8
+                    });
+        }
+        fixture.waitUntil("500 cancellations", () -> fixture.cancelCount.get() == 500);
+        grpc.sendInference(createRequest("hold", new byte[1 << 20]));
+        Socket rest = sendRest(formatRequest("hold", BODY, ""));
+        fixture.waitUntil("two more calls", () -> fixture.heldReplies.size() == 502);
+        grpc.close();
+        rest.close();
+        fixture.waitUntil("502 cancellations", () -> fixture.cancelCount.get() == 502);
+    }
+
+    @Test
+    void largeRequestsOfOneModelLeaveRoomForOthers() throws IOException {
+        var large = createRequest("hold", new byte[7 << 20]);
+        int sentCount = 0;
+        for (int connection = 0; connection < 4; connection++) {
+            RawGrpcClient flood = connectGrpc();
+            for (int count = 0; count < 12; count++) {
+                flood.sendInference(large);
+                int expectedCount = ++sentCount;
+                fixture.waitUntil(
+                        "held or refused",
+                        () -> fixture.heldReplies.size() + fixture.state.bufferRefusalCount == expectedCount);
+            }
+        }
+        assertThat(fixture.heldReplies.size()).isBetween(20, 28);
+        RawGrpcClient other = connectGrpc();
+        assertThat(other.callMethod("ModelInfer", large).trailers())
+                .containsEntry("modelpool-reason", "NO_CAPACITY")
+                .containsEntry("modelpool-fallback", "manual-review");
+        assertThat(other.callMethod("ModelInfer", large.setModelName("echo")).trailers())
+                .containsEntry("grpc-status", "0");
+        int heldCount = fixture.heldReplies.size();
+        other.sendInference(createRequest("hold", new byte[2048]));
+        fixture.waitUntil("a small request for the flooded model", () -> fixture.heldReplies.size() == heldCount + 1);
+    }
+
+    @Test
+    void slowSendersAreNotAdmittedAndHoldOnlyWhatTheySent() throws IOException {
+        for (int count = 0; count < 50; count++) {
+            sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n{");
+        }
+        fixture.waitUntil("50 uploads", () -> fixture.state.openCallCount == 50);
+        assertThat(fixture.admissionCount).hasValue(0);
+        assertThat(fixture.loop.callAndWait(fixture.state.budget::getReservedBytes))
+                .isLessThan(4 << 20);
+        assertThat(fixture.postJson("echo", RestProtocolTest.createBody("x".repeat(8 << 20)))
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void stalledUploadsLoseTheirBuffersWhenOthersNeedThem() throws IOException {
+        for (int count = 0; count < 4; count++) {
+            sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n")
+                    .getOutputStream()
+                    .write(new byte[47 << 20]);
+        }
+        fixture.waitUntil("four stalled uploads", () -> fixture.state.budget.getReservedBytes() >= 4 * (47 << 20));
+        String body = RestProtocolTest.createBody("x".repeat(8 << 20));
+        long startNanos = System.nanoTime();
+        while (fixture.postJson("echo", body).statusCode() != 200) {
+            assertThat(System.nanoTime() - startNanos).isLessThan(FrontendFixture.TIMEOUT.toNanos());
+        }
+        assertThat(fixture.loop.callAndWait(() -> fixture.state.slowClientCount))
+                .isPositive();
+    }
+
+    @Test
+    void clientThatNeverReadsHoldsABoundedShare() throws IOException {
+        RawGrpcClient neverReads = connectGrpc();
+        for (int count = 0; count < 200; count++) {
+            neverReads.sendInference(createRequest("expand", new byte[1]));
+        }
+        fixture.waitUntil("200 admissions", () -> fixture.admissionCount.get() == 200);
+        assertThat(connectGrpc()
+                        .callMethod("ModelInfer", createRequest("expand", new byte[1]))
+                        .trailers())
+                .containsEntry("grpc-status", "0");
+        assertThat(fixture.loop.callAndWait(fixture.state.budget::getReservedBytes))
+                .isLessThan(100 << 20);
+    }
+
+    @Test
+    void pipelinedRequestsWaitWhileRepliesAreNotRead() throws IOException {
+        sendRest(formatRequest("expand", "{\"parameters\":{\"binary_data_output\":true}," + BODY.substring(1), "")
+                .repeat(100));
+        fixture.waitUntil("the first admission", () -> fixture.admissionCount.get() > 0);
+        for (int count = 0; count < 100; count++) {
+            assertThat(fixture.postJson("echo", BODY).statusCode()).isEqualTo(200);
+        }
+        assertThat(fixture.admissionCount.get()).isLessThan(100 + 20);
+    }
+
+    @Test
+    void throttledConnectionsAllGetEveryReply() throws Exception {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<java.util.concurrent.Future<Long>> refusalCounts = new ArrayList<>();
+            for (int connection = 0; connection < 16; connection++) {
+                RawGrpcClient flood = connectGrpc();
+                refusalCounts.add(threads.submit(() -> {
+                    List<Integer> streamIds = new ArrayList<>();
+                    for (int count = 0; count < 1000; count++) {
+                        streamIds.add(flood.sendInference(createRequest("QUOTA_EXCEEDED", new byte[2048])));
+                    }
+                    long refusalCount = 0;
+                    for (int streamId : streamIds) {
+                        refusalCount += flood.readResponse(streamId)
+                                        .trailers()
+                                        .get("grpc-status")
+                                        .equals("8")
+                                ? 1
+                                : 0;
+                    }
+                    return refusalCount;
+                }));
+            }
+            assertThat(fixture.postJson("echo", BODY).statusCode()).isEqualTo(200);
+            for (var refusalCount : refusalCounts) {
+                assertThat(refusalCount.get()).isEqualTo(1000);
+            }
+        }
+    }
+
+    @Test
+    void drainWaitsForCallsInProgress() throws Exception {
+        RawGrpcClient grpc = connectGrpc();
+        int streamId = grpc.sendInference(createRequest("hold", new byte[10]));
+        Socket rest = sendRest(formatRequest("hold", BODY, ""));
+        fixture.waitUntil("two calls", () -> fixture.heldReplies.size() == 2);
+        CompletableFuture<Void> drained = fixture.frontend.drain();
+        fixture.waitUntil("the drain", () -> fixture.state.draining);
+        assertThat(grpc.callMethod("ModelInfer", createRequest("DRAINING", new byte[10]))
+                        .trailers())
+                .containsEntry("grpc-status", "14");
+        assertThat(grpc.goAwayReceived).isTrue();
+        assertThat(drained).isNotDone();
+
+        fixture.releaseHeldCalls();
+        assertThat(grpc.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+        assertThat(new String(rest.getInputStream().readAllBytes(), UTF_8))
+                .startsWith("HTTP/1.1 200")
+                .contains("Connection: close");
+        assertThat(drained).succeedsWithin(FrontendFixture.TIMEOUT);
+    }
+}

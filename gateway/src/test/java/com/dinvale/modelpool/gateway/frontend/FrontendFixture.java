@@ -1,0 +1,232 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.TensorSpec;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.InferenceCall;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A front end before a scripted backend. Model "echo" returns its inputs, "hold" keeps them until released, "expand"
+ * returns 4 MiB, and a model named after a {@link Reason} fails with it.
+ */
+final class FrontendFixture implements InferenceBackend, AutoCloseable {
+    static final String DIGEST = "sha256:" + "ab".repeat(32);
+    /** Below the transfer timeout, so that the sweep cannot hide a call that was not closed. */
+    static final Duration TIMEOUT = Duration.ofSeconds(25);
+
+    private static final ByteBuf LARGE_OUTPUTS = createLargeOutputs();
+
+    final NodeLoop loop = new NodeLoop("frontend-test");
+    final AtomicInteger cancelCount = new AtomicInteger();
+    final AtomicInteger admissionCount = new AtomicInteger();
+    final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
+    final FrontendState state;
+    final Frontend frontend;
+    volatile long lastTimeoutNanos;
+    volatile String lastVersion;
+    private volatile PolicySnapshot policy = PolicySnapshot.NONE;
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    FrontendFixture(boolean keysRequired) {
+        setClientKeys();
+        state = new FrontendState(loop, this, keysRequired);
+        Address anyPort = new Address("127.0.0.1", 0);
+        frontend = new Frontend(
+                new Transport(loop, Security.LOOPBACK),
+                state,
+                new Frontend.Settings(anyPort, anyPort, false),
+                new NodeEndpoints(Security.LOOPBACK, () -> true, this::bindMeters));
+    }
+
+    private void bindMeters(io.micrometer.core.instrument.MeterRegistry registry) {
+        frontend.bindTo(registry);
+    }
+
+    void setClientKeys(ClientKey... keys) {
+        Policy.Builder next =
+                Policy.newBuilder().setRevision(policy.getRevision() + 1).addAllClientKeys(List.of(keys));
+        for (String name : List.of("echo", "hold", "expand")) {
+            next.addModels(ModelPolicy.newBuilder()
+                    .setName(name)
+                    .setFallback("manual-review")
+                    .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST)));
+        }
+        policy = new PolicySnapshot(next.build());
+    }
+
+    HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + frontend.getHttpPort() + path))
+                .timeout(TIMEOUT);
+    }
+
+    HttpResponse<String> send(HttpRequest.Builder request) {
+        return http.sendAsync(
+                        request.build(), HttpResponse.BodyHandlers.ofString(java.nio.charset.StandardCharsets.UTF_8))
+                .join();
+    }
+
+    HttpResponse<byte[]> sendForBytes(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .join();
+    }
+
+    HttpResponse<String> postJson(String model, String json) {
+        return send(createRequest("/v2/models/" + model + "/infer").POST(HttpRequest.BodyPublishers.ofString(json)));
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!loop.callAndWait(condition::getAsBoolean)) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as(description)
+                    .isLessThan(TIMEOUT);
+            java.util.concurrent.locks.LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    void releaseHeldCalls() {
+        for (Runnable reply = heldReplies.poll(); reply != null; reply = heldReplies.poll()) {
+            loop.execute(reply);
+        }
+    }
+
+    void waitUntilIdle() {
+        waitUntil(
+                "no call, stream or reserved byte",
+                () -> state.openCallCount == 0 && state.openStreamCount == 0 && state.budget.getReservedBytes() == 0);
+    }
+
+    @Override
+    public CallHandle startCall(InferenceCall call) {
+        lastTimeoutNanos = call.getTimeoutNanos();
+        lastVersion = call.getModelVersion();
+        CallHandle handle = new CallHandle() {
+            private boolean ended;
+
+            @Override
+            public void submitInputs(ByteBuf inputs) {
+                Runnable reply = () -> {
+                    if (!ended) {
+                        ended = true;
+                        call.onResult(DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs);
+                    }
+                    inputs.release();
+                };
+                if (call.getModelName().equals("hold")) {
+                    heldReplies.add(reply);
+                } else {
+                    loop.execute(reply);
+                }
+            }
+
+            @Override
+            public void rejectInputs(Failure failure) {
+                if (!ended) {
+                    ended = true;
+                    call.onFailure(failure);
+                }
+            }
+
+            @Override
+            public void cancel() {
+                cancelCount.addAndGet(ended ? 0 : 1);
+                ended = true;
+            }
+        };
+        if (policy.findModel(call.getModelName()) != null) {
+            admissionCount.incrementAndGet();
+            call.onAdmitted(handle);
+        } else {
+            Reason reason = Arrays.stream(Reason.values())
+                    .filter(it -> it.name().equals(call.getModelName()))
+                    .findAny()
+                    .orElse(Reason.UNKNOWN_MODEL);
+            handle.rejectInputs(new Failure(
+                    reason,
+                    reason + ": \"é\" 100%\r\n",
+                    reason.getOutcome() == Outcome.INVALID ? "" : "manual-review",
+                    1500));
+        }
+        return handle;
+    }
+
+    private static ByteBuf createLargeOutputs() {
+        List<Tensor> outputs = List.of(Tensor.createBytes("output", new byte[4 << 20]));
+        ByteBuffer encoded = ByteBuffer.allocate(TensorBatch.getEncodedSize(outputs));
+        TensorBatch.encodeTensors(outputs, encoded);
+        return Unpooled.wrappedBuffer(encoded.flip());
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public PolicySnapshot getPolicy() {
+        return policy;
+    }
+
+    @Override
+    public boolean isModelReady(String modelName, String digest) {
+        return modelName.equals("echo");
+    }
+
+    @Override
+    public ModelSignature findSignature(String modelName, String digest) {
+        TensorSpec tensor = TensorSpec.newBuilder()
+                .setName("x")
+                .setDatatype("INT16")
+                .addShape(-1)
+                .addShape(2)
+                .build();
+        return ModelSignature.newBuilder()
+                .setPlatform("test")
+                .addInputs(tensor)
+                .addOutputs(tensor)
+                .build();
+    }
+
+    @Override
+    public void close() {
+        releaseHeldCalls();
+        http.shutdownNow();
+        frontend.close();
+        loop.close();
+    }
+}
