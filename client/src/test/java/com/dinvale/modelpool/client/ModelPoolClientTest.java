@@ -49,14 +49,19 @@ class ModelPoolClientTest {
     }
 
     private ModelPoolClient connectToBoth() throws InterruptedException {
-        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address, second.address)).build();
-        waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result && !first.arrivalNanos.isEmpty() && !second.arrivalNanos.isEmpty());
+        ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address, second.address)).build();
+        waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result
+                && !first.arrivalNanos.isEmpty()
+                && !second.arrivalNanos.isEmpty());
         first.arrivalNanos.clear();
         return client;
     }
 
     private static List<CompletableFuture<InferenceReply>> startCalls(ModelPoolClient client, int callCount) {
-        return IntStream.range(0, callCount).mapToObj(index -> client.inferAsync(REQUEST)).toList();
+        return IntStream.range(0, callCount)
+                .mapToObj(index -> client.inferAsync(REQUEST))
+                .toList();
     }
 
     @ParameterizedTest
@@ -65,10 +70,12 @@ class ModelPoolClientTest {
         byte[] element = new byte[elementBytes];
         new Random(1).nextBytes(element);
         InferenceRequest request = createRequest(element, TIMEOUT);
-        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
             Result result = (Result) client.infer(request);
             assertThat(result.digest()).isEqualTo(ScriptedGateway.DIGEST);
-            assertThat(result.outputs().getFirst().getData()).isEqualTo(request.inputs().getFirst().getData());
+            assertThat(result.outputs().getFirst().getData())
+                    .isEqualTo(request.inputs().getFirst().getData());
             assertThat(first.lastTimeoutNanos).isBetween(TIMEOUT.toNanos() / 2, TIMEOUT.toNanos());
         }
     }
@@ -76,13 +83,19 @@ class ModelPoolClientTest {
     @ParameterizedTest
     @EnumSource(Reason.class)
     void mapsEveryReasonToItsOutcome(Reason reason) throws InterruptedException {
-        Failure failure = new Failure(reason, reason + ": é + 100%", "manual review", reason.getOutcome() == Outcome.OVERLOAD ? 60_000 : 0);
+        Failure failure = new Failure(
+                reason, reason + ": é + 100%", "manual review", reason.getOutcome() == Outcome.OVERLOAD ? 60_000 : 0);
         first.failure = failure;
-        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
             switch (reason.getOutcome()) {
                 case OVERLOAD -> assertThat(client.infer(REQUEST)).isEqualTo(new Overload(failure));
                 case FALLBACK -> assertThat(client.infer(REQUEST)).isEqualTo(new Fallback(failure));
-                case INVALID -> assertThatThrownBy(() -> client.infer(REQUEST)).isInstanceOfSatisfying(InvalidRequestException.class, e -> assertThat(e.getFailure()).isEqualTo(failure));
+                case INVALID ->
+                    assertThatThrownBy(() -> client.infer(REQUEST))
+                            .isInstanceOfSatisfying(
+                                    InvalidRequestException.class,
+                                    e -> assertThat(e.getFailure()).isEqualTo(failure));
             }
             assertThat(first.arrivalNanos).hasSize(1);
         }
@@ -93,7 +106,10 @@ class ModelPoolClientTest {
         try (ModelPoolClient client = connectToBoth()) {
             first.pause();
             second.pause();
-            assertThat(client.infer(createRequest(new byte[1], Duration.ofMillis(200)))).isInstanceOfSatisfying(Fallback.class, reply -> assertThat(reply.failure().reason()).isEqualTo(Reason.DEADLINE));
+            assertThat(client.infer(createRequest(new byte[1], Duration.ofMillis(200))))
+                    .isInstanceOfSatisfying(
+                            Fallback.class,
+                            reply -> assertThat(reply.failure().reason()).isEqualTo(Reason.DEADLINE));
         }
     }
 
@@ -101,7 +117,8 @@ class ModelPoolClientTest {
     void failsOverFromAPausedGatewayAndReturnsToIt() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
             first.pause();
-            assertThat(startCalls(client, 100)).allMatch(reply -> reply.orTimeout(8, TimeUnit.SECONDS).join() instanceof Result);
+            assertThat(startCalls(client, 100))
+                    .allMatch(reply -> reply.orTimeout(8, TimeUnit.SECONDS).join() instanceof Result);
             first.resume();
             second.close();
             assertThat(client.infer(REQUEST)).isInstanceOf(Result.class);
@@ -117,7 +134,8 @@ class ModelPoolClientTest {
             first.close();
             assertThat(replies).allMatch(reply -> reply.join() instanceof Result);
             try (ScriptedGateway restarted = new ScriptedGateway(first.address.port(), Security.LOOPBACK)) {
-                waitUntil(() -> client.inferAsync(REQUEST).join() instanceof Result && !restarted.arrivalNanos.isEmpty());
+                waitUntil(
+                        () -> client.inferAsync(REQUEST).join() instanceof Result && !restarted.arrivalNanos.isEmpty());
             }
         }
     }
@@ -148,7 +166,8 @@ class ModelPoolClientTest {
     @Test
     void retriesAnOverloadOnlyAfterItsPushbackAndWithinTheBudget() throws InterruptedException {
         first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 50);
-        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
             assertThat(client.infer(REQUEST)).isInstanceOf(Overload.class);
             assertThat(first.arrivalNanos.get(1) - first.arrivalNanos.get(0)).isGreaterThan(50_000_000L);
             assertThat(startCalls(client, 1000)).allMatch(reply -> reply.join() instanceof Overload);
@@ -156,7 +175,9 @@ class ModelPoolClientTest {
 
             first.arrivalNanos.clear();
             client.infer(InferenceRequest.create("another", REQUEST.inputs(), TIMEOUT));
-            assertThat(first.arrivalNanos).as("attempts of a model with its own budget").hasSize(4);
+            assertThat(first.arrivalNanos)
+                    .as("attempts of a model with its own budget")
+                    .hasSize(4);
         }
     }
 
@@ -179,21 +200,30 @@ class ModelPoolClientTest {
     @Test
     void namesAnUnreachableGatewayInAnOverload() throws InterruptedException {
         first.close();
-        try (ModelPoolClient client = ModelPoolClient.builder(List.of(first.address)).build()) {
-            assertThat(((Overload) client.infer(REQUEST)).failure().message()).contains(first.address.toString(), "refused");
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            assertThat(((Overload) client.infer(REQUEST)).failure().message())
+                    .contains(first.address.toString(), "refused");
         }
     }
 
     @Test
     void usesTlsAndChecksTheCertificate(@TempDir Path directory) throws InterruptedException {
         CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
-        authority.issueCertificate(NodeRole.GATEWAY, List.of("127.0.0.1"), Duration.ofDays(1), directory.resolve("gateway"));
+        authority.issueCertificate(
+                NodeRole.GATEWAY, List.of("127.0.0.1"), Duration.ofDays(1), directory.resolve("gateway"));
         Path otherAuthority = new CertificateAuthority(directory.resolve("other")).getCertificateFile();
         try (ScriptedGateway gateway = new ScriptedGateway(0, new Security(directory.resolve("gateway"), false));
-                ModelPoolClient trusting = ModelPoolClient.builder(List.of(gateway.address)).useTls(authority.getCertificateFile()).build();
-                ModelPoolClient distrusting = ModelPoolClient.builder(List.of(gateway.address)).useTls(otherAuthority).build()) {
-            assertThat(trusting.infer(createRequest(new byte[1 << 20], TIMEOUT))).isInstanceOf(Result.class);
-            assertThat(((Overload) distrusting.infer(REQUEST)).failure().message()).containsIgnoringCase("cert");
+                ModelPoolClient trusting = ModelPoolClient.builder(List.of(gateway.address))
+                        .useTls(authority.getCertificateFile())
+                        .build();
+                ModelPoolClient distrusting = ModelPoolClient.builder(List.of(gateway.address))
+                        .useTls(otherAuthority)
+                        .build()) {
+            assertThat(trusting.infer(createRequest(new byte[1 << 20], TIMEOUT)))
+                    .isInstanceOf(Result.class);
+            assertThat(((Overload) distrusting.infer(REQUEST)).failure().message())
+                    .containsIgnoringCase("cert");
             assertThat(gateway.arrivalNanos).hasSize(1);
         }
     }
