@@ -12,6 +12,7 @@ import com.dinvale.modelpool.controller.admin.MemberRoutes;
 import com.dinvale.modelpool.controller.admin.PoolRoutes;
 import com.dinvale.modelpool.controller.admin.RootToken;
 import com.dinvale.modelpool.controller.fence.FenceService;
+import com.dinvale.modelpool.controller.placement.PlacementService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
@@ -127,9 +128,10 @@ public final class ControllerNode implements RunningNode {
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
         TrackerService tracker = new TrackerService(next);
-
-        next.startServices(new FenceService(next), List.of(tracker));
-        new PoolRoutes(next, artifacts, List::of, loop, adminExecutor).registerRoutes(next.getRoutes());
+        PlacementService placement = new PlacementService(next, tracker::getCachingWorkers);
+        next.startServices(new FenceService(next), List.of(tracker, placement));
+        new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor)
+                .registerRoutes(next.getRoutes());
         new CredentialRoutes(next).registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;

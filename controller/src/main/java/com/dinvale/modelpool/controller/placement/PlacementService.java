@@ -1,0 +1,131 @@
+package com.dinvale.modelpool.controller.placement;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.controller.LeaderContext;
+import com.dinvale.modelpool.controller.LeaderService;
+import com.dinvale.modelpool.controller.NodeSession;
+import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.core.placement.Planner;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Connects the {@link Planner} to the leader's sessions, and tells the gateways which workers to dial. */
+public final class PlacementService implements LeaderService {
+    private final LeaderContext context;
+    private final Planner planner;
+    private final Scheduler.Timer roundTimer;
+    private final Map<String, NodeSession> workerSessions = new HashMap<>();
+    private final Set<NodeSession> gatewaySessions = new LinkedHashSet<>();
+    private final Map<String, WorkerAddress> addressesById = new LinkedHashMap<>();
+    private final WorkerDirectory.Builder directoryChanges = WorkerDirectory.newBuilder();
+
+    /** {@code cachingWorkers} returns the ids of the workers that have a digest on disk. */
+    public PlacementService(LeaderContext context, Function<String, Set<String>> cachingWorkers) {
+        this.context = context;
+        planner = new Planner(context.getScheduler(), context.getTerm(), cachingWorkers, this::sendAssignment);
+        planner.applyPolicy(context.getPolicy());
+        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound);
+    }
+
+    /** Returns the workers that are live and not cordoned. */
+    public List<WorkerSpec> getLiveWorkers() {
+        return planner.getLiveWorkers();
+    }
+
+    /** Returns whether workers may still be on their way to this leader, so that {@link #getLiveWorkers} is partial. */
+    public boolean isDiscovering() {
+        return planner.isDiscovering();
+    }
+
+    @Override
+    public void registerRoutes(AdminRoutes routes) {
+        routes.addRoute(
+                "GET",
+                "/v1/status",
+                request -> CompletableFuture.completedFuture(StatusJson.createStatus(context, planner)));
+    }
+
+    @Override
+    public void onSessionOpened(NodeSession session) {
+        NodeHello hello = session.getHello();
+        if (hello.hasWorker()) {
+            workerSessions.put(hello.getNodeId(), session);
+            planner.onWorkerConnected(hello.getNodeId(), hello.getWorker());
+            WorkerAddress address = WorkerAddress.newBuilder()
+                    .setWorkerId(hello.getNodeId())
+                    .setLinkAddress(hello.getWorker().getLinkAddress())
+                    .build();
+            addressesById.put(hello.getNodeId(), address);
+            directoryChanges.addAdded(address);
+        } else if (hello.hasGateway()) {
+            gatewaySessions.add(session);
+            session.send(ControllerMessage.newBuilder()
+                    .setWorkerDirectory(WorkerDirectory.newBuilder().addAllAdded(addressesById.values()))
+                    .build());
+        }
+    }
+
+    @Override
+    public void onMessage(NodeSession session, NodeMessage message) {
+        if (session.getHello().hasWorker()) {
+            planner.onWorkerMessage(session.getHello().getNodeId(), message);
+        } else if (message.hasDemandReport()) {
+            planner.onDemandReport(session.getHello().getNodeId(), message.getDemandReport());
+        }
+    }
+
+    @Override
+    public void onSessionClosed(NodeSession session) {
+        gatewaySessions.remove(session);
+        if (workerSessions.remove(session.getHello().getNodeId(), session)) {
+            planner.onWorkerDisconnected(session.getHello().getNodeId());
+        }
+    }
+
+    @Override
+    public void onPolicy(PolicySnapshot policy) {
+        planner.applyPolicy(policy);
+    }
+
+    private void runRound() {
+        flushDirectory();
+        planner.planRound();
+    }
+
+    private void flushDirectory() {
+        if (directoryChanges.getAddedCount() + directoryChanges.getRemovedWorkerIdsCount() > 0) {
+            ControllerMessage message = ControllerMessage.newBuilder()
+                    .setWorkerDirectory(directoryChanges)
+                    .build();
+            directoryChanges.clear();
+            List.copyOf(gatewaySessions).forEach(session -> session.send(message));
+        }
+    }
+
+    private void sendAssignment(String workerId, Assignment assignment) {
+        NodeSession session = workerSessions.get(workerId);
+        if (session != null) {
+            session.send(
+                    ControllerMessage.newBuilder().setAssignment(assignment).build());
+        }
+    }
+
+    @Override
+    public void close() {
+        roundTimer.cancel();
+    }
+}

@@ -1,0 +1,252 @@
+package com.dinvale.modelpool.core.placement;
+
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
+final class ElasticPlanner {
+    private static final long RETRY_NANOS = 200_000_000;
+    private static final long HEADROOM_CHECK_NANOS = 1_000_000_000;
+    private static final double MAX_HEADROOM_FACTOR = 4;
+    private static final double SCALE_IN_MARGIN = 1.2;
+    private static final long DEFAULT_SERVICE_NANOS = 50_000_000;
+    private static final long MIN_RETIRING_NANOS = 300_000_000;
+
+    private final ClusterState cluster;
+    private final Placer placer;
+
+    ElasticPlanner(ClusterState cluster, Placer placer) {
+        this.cluster = cluster;
+        this.placer = placer;
+    }
+
+    /** Square-root staffing: the headroom that keeps queueing rare shrinks, relative to the load, as the load grows. */
+    static double addHeadroom(double busySlots) {
+        return 1.15 * busySlots + Math.sqrt(busySlots);
+    }
+
+    void planDemand() {
+        long nowNanos = cluster.getNanos();
+        List<ModelState> active = new ArrayList<>();
+        for (ModelState model : cluster.models) {
+            if (model.elasticChanged
+                    || model.peakSlots > 0
+                    || model.demand.wasRequestedWithin(DemandEstimator.IDLE_NANOS, nowNanos)) {
+                model.elasticChanged = false;
+                estimateDemand(model);
+                active.add(model);
+            }
+        }
+        List<ModelState> growing = new ArrayList<>();
+        for (ModelState model : active) {
+            if (!model.rollout.getTargetDigest().isEmpty()) {
+                retireReplicas(model);
+                estimateSupply(model);
+                adjustHeadroom(model);
+                scaleIn(model);
+                model.elasticIncomplete &= model.suppliedSlots < model.requiredSlots;
+                if (model.suppliedSlots < model.requiredSlots && nowNanos - model.elasticRetryNanos >= 0) {
+                    growing.add(model);
+                }
+            }
+        }
+        growing.sort(Comparator.comparingInt((ModelState model) -> -model.getPriorityRank())
+                .thenComparingDouble(model -> -model.computePressure(model.suppliedSlots)));
+        for (ModelState model : growing) {
+            if (!placer.isExhausted()) {
+                scaleOut(model);
+            }
+        }
+    }
+
+    private void estimateDemand(ModelState model) {
+        double rate = Math.min(model.demand.estimateRate(cluster.getNanos()), model.policy.getQuotaRate());
+        model.busySlots = rate * (model.serviceNanos > 0 ? model.serviceNanos : DEFAULT_SERVICE_NANOS) / 1e9;
+        model.requiredSlots = model.headroomFactor * addHeadroom(model.busySlots);
+        model.peakSlots = Math.max(model.peakSlots, model.requiredSlots);
+        double sharedSlots = model.busySlots - (model.isCritical() ? model.getReserveSlots() : 0);
+        model.sharedSlotsPerReplica = Math.max(0, sharedSlots) / Math.max(1, model.replicas.size());
+    }
+
+    private static double estimateSlots(Replica replica) {
+        double sharedSlots = replica.worker.estimateSharedSlots(replica.model);
+        return replica.getExclusiveSlots() + Math.max(replica.getReservedShare(), sharedSlots);
+    }
+
+    private void estimateSupply(ModelState model) {
+        long silenceLimit = ReservePlanner.getSilenceLimit(model);
+        model.suppliedSlots = 0;
+        model.residentSlots = 0;
+        for (Replica replica : model.replicas) {
+            // The reserve replaces its own replicas, so a pinned one counts until it is gone.
+            if (replica.worker.silentNanos < silenceLimit && (replica.isPinned() || !replica.retiring)) {
+                double slots = estimateSlots(replica);
+                model.residentSlots += slots;
+                model.suppliedSlots += replica.isStandby() ? 0 : slots;
+            }
+        }
+    }
+
+    /** Raises the headroom while requests fail although the estimate is met, and lowers it slowly otherwise. */
+    private void adjustHeadroom(ModelState model) {
+        DemandEstimator demand = model.demand;
+        boolean steady = model.suppliedSlots >= model.requiredSlots
+                && model.replicas.stream()
+                        .allMatch(replica -> replica.isStandby()
+                                || (replica.isServing()
+                                        && cluster.getNanos() - replica.readyNanos > HEADROOM_CHECK_NANOS));
+        if (steady && cluster.getNanos() - model.headroomCheckNanos < HEADROOM_CHECK_NANOS) {
+            return;
+        }
+        if (steady && demand.shortfallCount >= 3 && demand.shortfallCount > 0.005 * demand.offeredCount) {
+            double metFactor = model.suppliedSlots / Math.max(1e-9, addHeadroom(model.busySlots));
+            model.headroomFactor = Math.min(MAX_HEADROOM_FACTOR, 1.2 * Math.max(model.headroomFactor, metFactor));
+        } else if (steady) {
+            model.headroomFactor = Math.max(1, 0.99 * model.headroomFactor);
+        }
+        model.headroomCheckNanos = cluster.getNanos();
+        demand.shortfallCount = 0;
+        demand.offeredCount = 0;
+    }
+
+    private void scaleOut(ModelState model) {
+        // A tenth more than is required, so that noise in the rate does not add replicas one by one.
+        double targetSlots = 1.1 * model.requiredSlots;
+        int expectedCount = (int) Math.min(cluster.workers.size(), Math.ceil(targetSlots - model.suppliedSlots));
+        String digest = model.rollout.getSafeDigest();
+        int loadLimit = model.getMaxReplicas() - model.countReplicas(replica -> !replica.retiring);
+        // Promotions need no scan of the workers, and most requests for an idle model need only one.
+        addReplicas(model, targetSlots, placer.startSearch(createRequest(model, digest, "demand"), expectedCount, 0));
+        if (model.suppliedSlots < model.requiredSlots) {
+            addReplicas(
+                    model,
+                    targetSlots,
+                    placer.startSearch(createRequest(model, digest, "demand"), expectedCount, loadLimit));
+        }
+        model.elasticIncomplete = model.suppliedSlots < model.requiredSlots;
+        if (model.elasticIncomplete) {
+            model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
+        }
+    }
+
+    private static ReplicaRequest createRequest(ModelState model, String digest, String cause) {
+        return new ReplicaRequest(model, digest, ReplicaClass.ELASTIC, 0, ReplicaRequest.Mode.PROMOTE_OR_LOAD, cause);
+    }
+
+    private static void addReplicas(ModelState model, double targetSlots, Placer.Search search) {
+        while (model.suppliedSlots < targetSlots) {
+            Replica replica = search.placeReplica(0);
+            if (replica == null) {
+                break;
+            }
+            model.suppliedSlots += estimateSlots(replica);
+        }
+        model.residentSlots = Math.max(model.residentSlots, model.suppliedSlots);
+    }
+
+    /** Demotes the replicas that the peak of the last period did not need. They stay loaded until they are displaced. */
+    private void scaleIn(ModelState model) {
+        if (cluster.getNanos() - model.scaleInNanos < DemandEstimator.IDLE_NANOS && model.peakSlots > 0) {
+            return;
+        }
+        double keptSlots = SCALE_IN_MARGIN * model.peakSlots;
+        model.scaleInNanos = cluster.getNanos();
+        model.peakSlots = model.requiredSlots;
+        List<Replica> elastic = model.selectReplicas(replica ->
+                replica.replicaClass == ReplicaClass.ELASTIC && !replica.retiring && replica.worker.isAssignable());
+        elastic.sort(Comparator.comparingDouble(ElasticPlanner::estimateSlots));
+        for (Replica replica : elastic) {
+            double slots = estimateSlots(replica);
+            if (keptSlots == 0 || (replica.isReady() && model.suppliedSlots - slots >= keptSlots)) {
+                model.suppliedSlots -= slots;
+                cluster.assignReplica(replica, ReplicaClass.STANDBY, 0);
+            }
+        }
+    }
+
+    /** Replaces unpinned replicas that are outdated or on a worker that they must leave, and enforces max_replicas. */
+    private void retireReplicas(ModelState model) {
+        boolean canaryPending = model.rollout.isCanaryPending();
+        if (canaryPending && model.getReserveReplicas() == 0) {
+            startCanary(model);
+        }
+        if (model.replicas.size() > model.getMaxReplicas() && !canaryPending) {
+            evictExcess(model);
+        }
+        List<Replica> obsolete = model.selectReplicas(replica ->
+                !replica.isPinned() && (replica.isLeaving() || (!canaryPending && model.isOutdated(replica))));
+        if (obsolete.isEmpty()) {
+            return;
+        }
+        model.elasticChanged = true;
+        long nowNanos = cluster.getNanos();
+        boolean halted = model.rollout.getPhase() == Rollout.Phase.HALTED;
+        int batchSize = Math.ceilDiv(model.replicas.size(), 5) - model.countReplicas(replica -> replica.retiring);
+        boolean loading = model.replicas.stream()
+                .anyMatch(replica -> (!replica.isReady() && !replica.isStandby() && replica.worker.isResponsive())
+                        || (replica.isReady()
+                                && !replica.retiring
+                                && nowNanos - replica.readyNanos < ReservePlanner.HANDOVER_NANOS));
+        boolean failing = model.getLoadLimit(model.rollout.getSafeDigest(), nowNanos) != Integer.MAX_VALUE;
+        boolean otherServes = model.replicas.stream()
+                .anyMatch(replica ->
+                        replica.isServing() && !replica.isLeaving() && !(halted && model.isOutdated(replica)));
+        for (Replica replica : obsolete) {
+            if (!replica.retiring && (replica.isLeaving() || halted || batchSize-- > 0)) {
+                replica.startRetiring(nowNanos);
+            }
+            boolean unneeded =
+                    !replica.isReady() || model.busySlots == 0 || (halted && otherServes && model.isOutdated(replica));
+            // Without a successor, the last replica of a busy model stays, unless it is in its successor's way.
+            boolean replaced = !loading
+                    && !failing
+                    && nowNanos - replica.retiringSinceNanos >= MIN_RETIRING_NANOS
+                    && (otherServes || model.isOutdated(replica) || replica.worker.getSharedSlots() <= 0);
+            if (replica.retiring && replica.worker.isAssignable() && (unneeded || replaced)) {
+                String message = model.isOutdated(replica)
+                        ? "by " + model.rollout.getTargetDigest()
+                        : "its worker has no slot for it or is being emptied";
+                cluster.evictReplica(replica, Eviction.Cause.REPLACED, message);
+            }
+        }
+    }
+
+    /** A model without a reserve proves a new digest on one elastic replica. */
+    private void startCanary(ModelState model) {
+        model.elasticChanged = true;
+        if (model.replicas.stream().allMatch(model::isOutdated) && cluster.getNanos() - model.elasticRetryNanos >= 0) {
+            ReplicaRequest request = new ReplicaRequest(
+                    model, model.rollout.activeDigest, ReplicaClass.ELASTIC, 0, ReplicaRequest.Mode.SUCCEED, "rollout");
+            model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null;
+            if (model.rollout.blocked) {
+                model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
+                if (model.replicas.size() > 1 || model.busySlots == 0) {
+                    model.replicas.stream()
+                            .filter(replica -> replica.worker.isAssignable() && !replica.isPinned())
+                            .filter(unused ->
+                                    model.getLoadLimit(request.digest(), cluster.getNanos()) == Integer.MAX_VALUE)
+                            .findFirst()
+                            .ifPresent(replica -> {
+                                cluster.evictReplica(
+                                        replica, Eviction.Cause.REPLACED, "to make room for " + request.digest());
+                                placer.startSearch(request, 1, 1).placeReplica(0);
+                            });
+                }
+            }
+        }
+    }
+
+    private void evictExcess(ModelState model) {
+        int excessCount = model.countReplicas(
+                        replica -> replica.isServing() && !replica.isLeaving() && !model.isOutdated(replica))
+                - model.getMaxReplicas();
+        model.selectReplicas(replica -> !replica.isPinned() && replica.worker.isAssignable()).stream()
+                .sorted(Comparator.comparing(replica -> !replica.isStandby()))
+                .limit(Math.max(0, excessCount))
+                .forEach(replica -> cluster.evictReplica(
+                        replica, Eviction.Cause.SCALED_IN, "max_replicas is " + model.getMaxReplicas()));
+    }
+}
