@@ -111,8 +111,10 @@ final class CandidateScorer {
             // A critical standby replica is there to be promoted, which takes a whole slot.
             return cost + (model.isCritical() && unreservedSlots < 1 ? MISSING_SLOTS_COST : 0);
         }
-        if (worker.isMakingRoom()) { return Double.POSITIVE_INFINITY; }
- double slots = request.reservedSlots();
+        if (worker.isMakingRoom()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double slots = request.reservedSlots();
         if (slots > unreservedSlots) {
             if (request.mode() == ReplicaRequest.Mode.SUCCEED && slots <= worker.spec.getSlotCount()) {
                 return Double.POSITIVE_INFINITY;

@@ -72,7 +72,8 @@ final class Defragmenter {
     /** Returns the replicas whose move would let {@code model} fit; none if that is impossible. */
     private static List<Replica> selectObstacles(Room room, ModelState model, List<Room> destinations) {
         List<Replica> movable = room.worker.replicas.stream()
-                .filter(replica -> replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
+                .filter(replica ->
+                        replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
                 .sorted(Comparator.comparing(replica -> replica.model.isCritical()))
                 .toList();
         List<Replica> obstacles = new ArrayList<>();

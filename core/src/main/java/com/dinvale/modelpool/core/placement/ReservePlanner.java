@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each model's pinned replicas and reserved slots whole. It releases one only when the others suffice. */
 final class ReservePlanner {
-    private static final long RETRY_NANOS = 200_000_000; private static final long DEFRAGMENTATION_PERIOD_NANOS = 2_000_000_000;
+    private static final long RETRY_NANOS = 200_000_000;
+    private static final long DEFRAGMENTATION_PERIOD_NANOS = 2_000_000_000;
 
     /** A critical reserve should be whole this long after a worker fell silent. */
     private static final long CRITICAL_RECOVERY_NANOS = 4_700_000_000L;
@@ -21,11 +22,13 @@ final class ReservePlanner {
     private static final double TOLERANCE = 1e-6;
 
     private final ClusterState cluster;
-    private final Placer placer; private long nextDefragmentationNanos;
+    private final Placer placer;
+    private long nextDefragmentationNanos;
 
     ReservePlanner(ClusterState cluster, Placer placer) {
         this.cluster = cluster;
-        this.placer = placer; nextDefragmentationNanos = cluster.getNanos();
+        this.placer = placer;
+        nextDefragmentationNanos = cluster.getNanos();
     }
 
     static double sumSlots(List<Replica> replicas) {
@@ -226,11 +229,13 @@ final class ReservePlanner {
      */
     private void makeRoom(ModelState model, int count) {
         long nowNanos = cluster.getNanos();
-// If this model was itself making room, there is none for its successors after all.
-model.selectReplicas(Replica::isPinned).forEach(replica -> replica.retiring = false);
-if (model.getLoadLimit(model.rollout.getSafeDigest(), nowNanos) == Integer.MAX_VALUE && nowNanos - nextDefragmentationNanos >= 0) {
-nextDefragmentationNanos = nowNanos + DEFRAGMENTATION_PERIOD_NANOS;
-Defragmenter.retireObstacles(cluster, model, count); }
+        // If this model was itself making room, there is none for its successors after all.
+        model.selectReplicas(Replica::isPinned).forEach(replica -> replica.retiring = false);
+        if (model.getLoadLimit(model.rollout.getSafeDigest(), nowNanos) == Integer.MAX_VALUE
+                && nowNanos - nextDefragmentationNanos >= 0) {
+            nextDefragmentationNanos = nowNanos + DEFRAGMENTATION_PERIOD_NANOS;
+            Defragmenter.retireObstacles(cluster, model, count);
+        }
     }
 
     /** Loads the next batch of the target digest. Returns false if it has no room. */

@@ -87,11 +87,16 @@ final class WorkerState {
     }
 
     /** Returns whether pinned replicas are moving away so that a larger one fits. */
-boolean isMakingRoom() {
-for (int index = 0; index < replicas.size(); index++) { if (replicas.get(index).retiring && replicas.get(index).isPinned()) { return true; } }
-return false; }
+    boolean isMakingRoom() {
+        for (int index = 0; index < replicas.size(); index++) {
+            if (replicas.get(index).retiring && replicas.get(index).isPinned()) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-int countLoads() {
+    int countLoads() {
         int count = 0;
         for (int index = 0; index < replicas.size(); index++) {
             count += replicas.get(index).isReady() ? 0 : 1;
