@@ -1,0 +1,28 @@
+package com.dinvale.modelpool.bench.load;
+
+import com.dinvale.modelpool.bench.history.Attempt;
+import com.dinvale.modelpool.bench.history.ReplyCode;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt in flight. Confined to its service's event loop. */
+final class Call extends Attempt {
+    final ClientService service;
+    String modelName = "";
+    String requestId = "";
+    /** Counts the attempts that were retries; a failover is not one. */
+    int retryCount;
+
+    boolean failedOver;
+    boolean done;
+    /** Abandons the attempt at its transport. */
+    @Nullable
+    Runnable canceller;
+
+    Call(ClientService service) {
+        this.service = service;
+    }
+
+    void complete(ReplyCode replyCode) {
+        service.completeCall(this, replyCode);
+    }
+}

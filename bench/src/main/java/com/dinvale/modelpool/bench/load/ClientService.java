@@ -1,0 +1,292 @@
+package com.dinvale.modelpool.bench.load;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.bench.history.Attempt;
+import com.dinvale.modelpool.bench.history.AttemptBlock;
+import com.dinvale.modelpool.bench.history.HistoryEvent;
+import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.scenario.Protocol;
+import com.dinvale.modelpool.bench.scenario.Scenario.Retry;
+import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
+import com.dinvale.modelpool.bench.scenario.Workload.Model;
+import io.netty.channel.EventLoop;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's share of a client service: open-loop arrivals, gateway choice, failover, retries and recording. */
+final class ClientService {
+    /** How long after the model's deadline an attempt without a reply counts as dropped. */
+    static final long NO_REPLY_GRACE_MICROS = 5 * RunClock.SECOND;
+
+    private static final long MAX_TICK_MICROS = 5000;
+    /** Arrivals in one tick, so that replies are still read when the generator is behind. */
+    private static final int MAX_ARRIVALS_PER_TICK = 256;
+
+    private final LoadGenerator.Context context;
+    private final Traffic traffic;
+    private final EventLoop loop;
+    private final RunClock clock;
+    private final int stream;
+    private final String idPrefix;
+    private final ArrivalProcess arrivals;
+    private final Popularity popularity;
+    private final Payloads payloads;
+    private final LiveCounters counters;
+    private final SplittableRandom gatewayRandom;
+    private final double[] gatewayWeights;
+    private final MessageDigest sha256 = Digests.createSha256();
+    private final @Nullable Retry retry;
+    private final long deadlineMicros;
+    private final long clientTimeoutMicros;
+    private final Sender sender;
+    /** Every attempt has the same timeout, so they expire in the order in which they were sent. */
+    private final ArrayDeque<Call> sentCalls = new ArrayDeque<>();
+
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private AttemptBlock block;
+    private long nextArrivalMicros = RunClock.NEVER;
+    private long requestCount;
+    private long openRequestCount;
+
+    /** {@code share} is this thread's part of the service's rate, and {@code globalStream} is unique across hosts. */
+    ClientService(
+            LoadGenerator.Context context,
+            int trafficIndex,
+            double share,
+            int stream,
+            int globalStream,
+            EventLoop loop,
+            LiveCounters counters) {
+        this.context = context;
+        this.stream = stream;
+        this.loop = loop;
+        this.counters = counters;
+        clock = context.clock();
+        traffic = context.workload().getScenario().traffic().get(trafficIndex);
+        long seed = new SplittableRandom(context.workload().getScenario().seed()).nextLong();
+        List<Model> models = context.workload().selectModels(traffic.model());
+        idPrefix = globalStream + "-";
+        arrivals = new ArrivalProcess(
+                traffic, share, clock, seed + globalStream, clock.readMicros() + RunClock.SECOND / 2);
+        popularity = new Popularity(traffic, models, seed + ((long) trafficIndex << 32));
+        payloads = new Payloads(traffic.payloadBytes(), globalStream);
+        gatewayRandom = new SplittableRandom(seed - 1 - globalStream);
+        gatewayWeights = new double[context.gateways().getEndpoints().size()];
+        Arrays.setAll(
+                gatewayWeights,
+                index -> traffic.gatewayWeights()
+                        .get(index % traffic.gatewayWeights().size()));
+        retry = traffic.retry();
+        deadlineMicros = models.getFirst().group().computeDeadlineMicros();
+        clientTimeoutMicros = retry == null ? 0 : Math.round(retry.timeoutMs() * 1000);
+        block = new AttemptBlock(stream);
+        double peakConcurrency =
+                traffic.computePeakRate() * share * models.getFirst().group().computeMs() / 1000 + traffic.burstSize();
+        sender = context.protocol() == Protocol.JAVA_CLIENT
+                ? new JavaClientSender(context.gateways(), loop)
+                : new NettySender(context.protocol(), context.gateways(), loop, peakConcurrency);
+    }
+
+    /** Starts the load. The future completes once the scenario has ended and every request with it. */
+    CompletableFuture<Void> start() {
+        loop.execute(this::runTick);
+        return finished;
+    }
+
+    private void runTick() {
+        try {
+            long endMicros =
+                    clock.convertScenarioTime(context.workload().getScenario().durationS());
+            long now = clock.readMicros();
+            for (int count = 0; count < MAX_ARRIVALS_PER_TICK; count++) {
+                if (nextArrivalMicros == RunClock.NEVER) {
+                    nextArrivalMicros = arrivals.advanceUntil(Math.min(endMicros, now + 2 * MAX_TICK_MICROS));
+                }
+                if (nextArrivalMicros > now) {
+                    break;
+                }
+                for (int index = 0; index < traffic.burstSize(); index++) {
+                    startRequest(nextArrivalMicros);
+                }
+                nextArrivalMicros = count + 1 < MAX_ARRIVALS_PER_TICK
+                        ? RunClock.NEVER
+                        : arrivals.advanceUntil(Math.min(endMicros, now + 2 * MAX_TICK_MICROS));
+            }
+            expireCalls(now);
+            if (now >= endMicros && nextArrivalMicros == RunClock.NEVER && openRequestCount == 0) {
+                context.history().addBlock(block);
+                block = new AttemptBlock(stream);
+                context.history().addEvent(new HistoryEvent.StreamEnded(stream, requestCount));
+                sender.close();
+                finished.complete(null);
+            } else {
+                loop.schedule(
+                        this::runTick,
+                        Math.min(MAX_TICK_MICROS, nextArrivalMicros - clock.readMicros()),
+                        TimeUnit.MICROSECONDS);
+            }
+        } catch (RuntimeException e) {
+            finished.completeExceptionally(e);
+        }
+    }
+
+    private void startRequest(long scheduledMicros) {
+        Model model = popularity.selectModel((scheduledMicros - clock.getStartMicros()) / 1e6, arrivals.drawUniform());
+        Call call = new Call(this);
+        call.requestIndex = requestCount++;
+        call.requestId = idPrefix + call.requestIndex;
+        call.model = model.index();
+        call.modelName = model.name();
+        call.scheduledMicros = scheduledMicros;
+        openRequestCount++;
+        sendCall(call, Attempt.UNKNOWN_GATEWAY);
+        counters.recordOffer(call.sentMicros - scheduledMicros);
+    }
+
+    private void sendCall(Call call, int avoidedGateway) {
+        call.gateway = sender.selectsGateways() ? Attempt.UNKNOWN_GATEWAY : selectGateway(avoidedGateway);
+        call.sentMicros = clock.readMicros();
+        sentCalls.add(call);
+        sender.sendCall(call);
+    }
+
+    /** Draws by weight among the ready gateways other than {@code avoided}; failing that, among all. */
+    private int selectGateway(int avoided) {
+        int selected = -1;
+        double totalWeight = 0;
+        for (int index = 0; index < gatewayWeights.length; index++) {
+            if (index != avoided && context.gateways().isReady(index)) {
+                double weight = Math.max(gatewayWeights[index], 1e-12);
+                totalWeight += weight;
+                selected = gatewayRandom.nextDouble() * totalWeight < weight ? index : selected;
+            }
+        }
+        if (selected >= 0) {
+            return selected;
+        }
+        return avoided >= 0 ? (avoided + 1) % gatewayWeights.length : gatewayRandom.nextInt(gatewayWeights.length);
+    }
+
+    private void expireCalls(long now) {
+        long timeoutMicros = Math.min(
+                deadlineMicros + NO_REPLY_GRACE_MICROS, clientTimeoutMicros > 0 ? clientTimeoutMicros : Long.MAX_VALUE);
+        for (Call call = sentCalls.peek();
+                call != null && (call.done || now - call.sentMicros >= timeoutMicros);
+                call = sentCalls.peek()) {
+            sentCalls.remove();
+            if (!call.done) {
+                Runnable canceller = call.canceller;
+                completeCall(
+                        call, timeoutMicros == clientTimeoutMicros ? ReplyCode.CLIENT_TIMEOUT : ReplyCode.NO_REPLY);
+                if (canceller != null) {
+                    canceller.run();
+                }
+            }
+        }
+    }
+
+    byte[] getPayload(Call call) {
+        return payloads.getPayload(call.requestIndex);
+    }
+
+    /** Returns the timeout that the caller sends with each attempt; 0 for none. */
+    long getClientTimeoutMicros() {
+        return clientTimeoutMicros;
+    }
+
+    long getDeadlineMicros() {
+        return deadlineMicros;
+    }
+
+    void completeWithAnswer(Call call, String digest, String answer) {
+        int digestIndex = context.answerKey().verifyAnswer(call.model, getPayload(call), digest, answer, sha256);
+        call.digestIndex = Math.max(0, digestIndex);
+        completeCall(call, digestIndex < 0 ? ReplyCode.WRONG_ANSWER : ReplyCode.RESULT);
+    }
+
+    void completeCall(Call call, ReplyCode code) {
+        if (call.done) {
+            return;
+        }
+        call.done = true;
+        call.canceller = null;
+        call.code = code;
+        call.endMicros = clock.readMicros();
+        boolean gatewayUnavailable = !sender.selectsGateways()
+                && (code == ReplyCode.TRANSPORT_ERROR || code == ReplyCode.POLICY_STALE || code == ReplyCode.DRAINING);
+        if (gatewayUnavailable) {
+            context.gateways().markUnready(call.gateway);
+        }
+        boolean failsOver = gatewayUnavailable && !call.failedOver;
+        Retry policy = retry;
+        boolean retries =
+                !failsOver && policy != null && code != ReplyCode.RESULT && call.retryCount + 1 < policy.maxAttempts();
+        call.last = !failsOver && !retries;
+        recordAttempt(call);
+        if (call.last) {
+            openRequestCount--;
+            long latencyMicros = call.endMicros - call.scheduledMicros;
+            counters.recordEnd(
+                    code == ReplyCode.RESULT && latencyMicros <= deadlineMicros,
+                    code.hasOutcome(Outcome.OVERLOAD),
+                    latencyMicros);
+            return;
+        }
+        Call next = copyRequest(call);
+        next.attemptIndex++;
+        next.failedOver = failsOver;
+        if (failsOver || policy == null) {
+            sendCall(next, call.gateway);
+            return;
+        }
+        next.retryCount++;
+        if (!policy.sameId()) {
+            next.requestId = idPrefix + next.requestIndex + "-" + next.retryCount;
+        }
+        if (policy.backoffMs() == 0) {
+            sendCall(next, Attempt.UNKNOWN_GATEWAY);
+        } else {
+            loop.schedule(
+                    () -> sendCall(next, Attempt.UNKNOWN_GATEWAY),
+                    Math.round(policy.backoffMs() * 1000),
+                    TimeUnit.MICROSECONDS);
+        }
+    }
+
+    /** Records a reply that came after the terminal reply of {@code call}, or of an earlier call on its connection. */
+    void recordDuplicate(Call call) {
+        Call duplicate = copyRequest(call);
+        duplicate.code = ReplyCode.DUPLICATE_REPLY;
+        duplicate.gateway = call.gateway;
+        duplicate.sentMicros = call.sentMicros;
+        duplicate.endMicros = clock.readMicros();
+        recordAttempt(duplicate);
+    }
+
+    private Call copyRequest(Call call) {
+        Call copy = new Call(this);
+        copy.requestIndex = call.requestIndex;
+        copy.requestId = call.requestId;
+        copy.model = call.model;
+        copy.modelName = call.modelName;
+        copy.scheduledMicros = call.scheduledMicros;
+        copy.attemptIndex = call.attemptIndex;
+        copy.retryCount = call.retryCount;
+        return copy;
+    }
+
+    private void recordAttempt(Call call) {
+        if (block.addAttempt(call)) {
+            context.history().addBlock(block);
+            block = new AttemptBlock(stream);
+        }
+    }
+}

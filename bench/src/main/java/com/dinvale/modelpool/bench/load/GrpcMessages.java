@@ -1,0 +1,84 @@
+package com.dinvale.modelpool.bench.load;
+
+import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
+import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+
+/** The synthetic model's requests and responses as length-prefixed gRPC messages. */
+final class GrpcMessages {
+    private static final int PREFIX_BYTES = 5;
+    private static final int ELEMENT_LENGTH_BYTES = 4;
+    private static final int MAX_OVERHEAD_BYTES = 512;
+    private static final byte[] INPUT_DESCRIPTION = ModelInferRequest.newBuilder()
+            .addInputs(ModelInferRequest.InferInputTensor.newBuilder()
+                    .setName("input")
+                    .setDatatype("BYTES")
+                    .addShape(1))
+            .build()
+            .toByteArray();
+
+    private final ByteBuf buffer = Unpooled.buffer(0);
+
+    /** Returns the message in a buffer that the next call overwrites. */
+    ByteBuf encodeRequest(Call call) {
+        byte[] payload = call.service.getPayload(call);
+        buffer.clear().ensureWritable(payload.length + MAX_OVERHEAD_BYTES);
+        CodedOutputStream output = CodedOutputStream.newInstance(
+                buffer.array(), buffer.arrayOffset() + PREFIX_BYTES, buffer.capacity() - PREFIX_BYTES);
+        try {
+            output.writeString(ModelInferRequest.MODEL_NAME_FIELD_NUMBER, call.modelName);
+            output.writeString(ModelInferRequest.ID_FIELD_NUMBER, call.requestId);
+            output.writeRawBytes(INPUT_DESCRIPTION);
+            output.writeTag(ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(ELEMENT_LENGTH_BYTES + payload.length);
+            output.writeFixed32NoTag(payload.length);
+            output.writeRawBytes(payload);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return buffer.writeByte(0)
+                .writeInt(output.getTotalBytesWritten())
+                .writerIndex(PREFIX_BYTES + output.getTotalBytesWritten());
+    }
+
+    static void completeWithResponse(Call call, byte[] body) {
+        int extraBytes = body.length < PREFIX_BYTES
+                ? -1
+                : body.length - PREFIX_BYTES - ByteBuffer.wrap(body).getInt(1);
+        if (extraBytes != 0) {
+            call.complete(extraBytes > 0 ? ReplyCode.DUPLICATE_REPLY : ReplyCode.MALFORMED_REPLY);
+            return;
+        }
+        try {
+            ModelInferResponse response =
+                    ModelInferResponse.parser().parseFrom(body, PREFIX_BYTES, body.length - PREFIX_BYTES);
+            call.service.completeWithAnswer(
+                    call,
+                    response.getModelVersion(),
+                    response.getId().equals(call.requestId) ? readAnswer(response) : "");
+        } catch (InvalidProtocolBufferException e) {
+            call.complete(ReplyCode.MALFORMED_REPLY);
+        }
+    }
+
+    private static String readAnswer(ModelInferResponse response) {
+        if (response.getOutputsCount() != 1) {
+            return "";
+        }
+        if (response.getRawOutputContentsCount() == 1) {
+            ByteString raw = response.getRawOutputContents(0);
+            return raw.substring(Math.min(raw.size(), ELEMENT_LENGTH_BYTES)).toStringUtf8();
+        }
+        return ByteString.copyFrom(response.getOutputs(0).getContents().getBytesContentsList())
+                .toStringUtf8();
+    }
+}

@@ -1,0 +1,12 @@
+package com.dinvale.modelpool.bench.load;
+
+/** Carries a service's attempts to the gateways. Called on the service's event loop. */
+interface Sender {
+    /** Sends {@code call} and later completes it, never before this method has returned. */
+    void sendCall(Call call);
+
+    /** Whether the sender chooses gateways and fails over by itself. */
+    boolean selectsGateways();
+
+    void close();
+}

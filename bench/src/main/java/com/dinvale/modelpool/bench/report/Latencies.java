@@ -1,0 +1,34 @@
+package com.dinvale.modelpool.bench.report;
+
+import org.HdrHistogram.AbstractHistogram;
+import org.HdrHistogram.PackedHistogram;
+
+/** Latencies to three digits, in which a request without a result counts as infinitely late. */
+final class Latencies {
+    private final AbstractHistogram histogram = new PackedHistogram(3);
+    private long infiniteCount;
+
+    void addMicros(long micros) {
+        histogram.recordValue(Math.max(0, micros) / 10);
+    }
+
+    void addInfinite() {
+        infiniteCount++;
+    }
+
+    /** Returns 0 if there are no values. */
+    double computePercentileMs(double percentile) {
+        long finiteCount = histogram.getTotalCount();
+        long rank = (long) Math.ceil((double) (finiteCount + infiniteCount) * percentile / 100 - 1e-9);
+        if (rank > finiteCount) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return rank == 0
+                ? 0
+                : (double) histogram.getValueAtPercentile(100 * ((double) rank - 0.5) / (double) finiteCount) / 100;
+    }
+
+    double computeFiniteMaximumMs() {
+        return (double) histogram.getMaxValue() / 100;
+    }
+}

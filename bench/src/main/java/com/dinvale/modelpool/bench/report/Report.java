@@ -1,0 +1,142 @@
+package com.dinvale.modelpool.bench.report;
+
+import com.dinvale.modelpool.bench.check.Verdict;
+import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
+import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.dinvale.modelpool.bench.history.RunHeader;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of one run. Times are seconds from the end of the warm-up. A latency is infinite if its percentile falls on
+ * requests without a result.
+ *
+ * @param errors reasons why the scenario was not carried out as written
+ */
+public record Report(
+        int formatVersion,
+        boolean passed,
+        RunHeader run,
+        List<String> errors,
+        List<Verdict> promises,
+        boolean expectationsEnforced,
+        List<Goal> expectations,
+        List<Group> groups,
+        Generator generator,
+        StartUp startUp,
+        Cpu cpu,
+        Memory memory,
+        Placement placement,
+        Store store,
+        List<Change> changes,
+        List<Fault> faults) {
+    public record Goal(String model, String measure, double actual, double limit, boolean met) {}
+
+    /**
+     * The requests of a model or group.
+     *
+     * @param replies the final reply of each request; {@code attempts} also has retries and failovers
+     */
+    public record Group(
+            String name,
+            String priority,
+            double deadlineMs,
+            long offered,
+            long successes,
+            double successRatio,
+            double p50Ms,
+            double p99Ms,
+            double p999Ms,
+            double slowestResultMs,
+            double worstSecondP99Ms,
+            int worstSecond,
+            double refusalP50Ms,
+            double refusalP99Ms,
+            Map<ReplyCode, Long> replies,
+            long attempts,
+            Series series) {}
+
+    /** By second. Goodput counts a request in the second when it completes, the others when it was scheduled. */
+    public record Series(
+            List<Integer> offered,
+            List<Integer> attempts,
+            List<Integer> goodput,
+            List<Integer> refused,
+            List<Integer> failed,
+            List<Double> p50Ms,
+            List<Double> p99Ms,
+            List<Integer> readyReplicas) {}
+
+    /** The lag is the time from a request's scheduled send to its send. */
+    public record Generator(
+            long attempts,
+            int peakAttemptsPerS,
+            double lagP50Ms,
+            double lagP99Ms,
+            double lagMaxMs,
+            double clockErrorMs) {}
+
+    public record StartUp(double clusterS, double pinnedReadyS, double warmUpS, boolean settled) {}
+
+    /**
+     * CPU use during the measured time.
+     *
+     * @param meanCores by role, with the workers' own processes but not their models'
+     */
+    public record Cpu(
+            double gatewayMicrosPerAttempt,
+            double generatorMicrosPerAttempt,
+            double leaderMeanCores,
+            double leaderPeakCores,
+            Map<String, Double> meanCores,
+            Map<String, List<Double>> coresBySecond) {}
+
+    /**
+     * Memory use over time.
+     *
+     * @param peakPssMib of all nodes and model processes; between complete samples, extrapolated from a subset of the workers
+     */
+    public record Memory(double peakPssMib, List<Resources> samples) {}
+
+    public record Resources(double atS, boolean complete, Map<String, RoleResources> byRole) {}
+
+    /**
+     * How the replicas moved.
+     *
+     * @param replicaChangesPer5s replicas that became ready or left a live worker
+     */
+    public record Placement(List<Recovery> recoveries, List<Integer> replicaChangesPer5s, int finalReplicaCount) {}
+
+    /**
+     * One loss of a critical reserve.
+     *
+     * @param wholeAfterS until the critical model had its pinned number of ready replicas again; null if it never did
+     */
+    public record Recovery(
+            String model,
+            double lostAtS,
+            int lowestCount,
+            @Nullable Double wholeAfterS) {}
+
+    /**
+     * Reads from the store.
+     *
+     * @param copiesByArtifact bytes read after the warm-up, divided by the artifact's size
+     */
+    public record Store(long bytesRead, double maxCopies, Map<String, Double> copiesByArtifact) {}
+
+    /**
+     * A change to the pool.
+     *
+     * @param everyWorkerMs from the request until a status sample showed it on every worker without a fault; an upper bound
+     */
+    public record Change(
+            double atS,
+            String description,
+            long revision,
+            @Nullable Double acknowledgedMs,
+            @Nullable Double everyWorkerMs) {}
+
+    public record Fault(double atS, @Nullable Double untilS, String action, String role, List<String> nodes) {}
+}

@@ -1,0 +1,202 @@
+package com.dinvale.modelpool.bench.report;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.bench.Json;
+import com.dinvale.modelpool.bench.check.Checker;
+import com.dinvale.modelpool.bench.check.FaultTimeline;
+import com.dinvale.modelpool.bench.check.Verdict;
+import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
+import com.dinvale.modelpool.bench.history.HistoryEvent.RunError;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
+import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.scenario.Scenario;
+import com.dinvale.modelpool.bench.scenario.Workload;
+import com.dinvale.modelpool.launcher.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Derives a report from a history. */
+public final class Reports {
+    private static final int FORMAT_VERSION = 1;
+
+    private Reports() {}
+
+    public static Report createReport(History history) {
+        RunHeader header = history.getHeader();
+        Workload workload = history.getWorkload();
+        CompletableFuture<List<Verdict>> verdicts =
+                CompletableFuture.supplyAsync(() -> header.external() ? List.of() : Checker.checkPromises(history));
+        Set<String> names = new LinkedHashSet<>(header.scenario().models().stream()
+                .map(Scenario.ModelGroup::name)
+                .toList());
+        names.addAll(header.scenario().expect().keySet());
+        Map<String, GroupStatistics> statistics = new LinkedHashMap<>();
+        List<List<GroupStatistics>> statisticsByModel = workload.getModels().stream()
+                .<List<GroupStatistics>>map(model -> new ArrayList<>())
+                .toList();
+        for (String name : names) {
+            GroupStatistics group = new GroupStatistics(history, name);
+            statistics.put(name, group);
+            workload.selectModels(name)
+                    .forEach(model -> statisticsByModel.get(model.index()).add(group));
+        }
+        Latencies lag = new Latencies();
+        int[] attemptsBySecond = new int[history.countSeconds()];
+        history.forEachAttempt(attempt -> {
+            statisticsByModel.get(attempt.model).forEach(group -> group.addAttempt(attempt));
+            int second = history.findSecond(attempt.sentMicros);
+            if (second >= 0 && second < attemptsBySecond.length) {
+                attemptsBySecond[second]++;
+                if (attempt.attemptIndex == 0) {
+                    lag.addMicros(attempt.sentMicros - attempt.scheduledMicros);
+                }
+            }
+        });
+        FaultTimeline faults = new FaultTimeline(history);
+        PlacementStatistics placement = new PlacementStatistics(history, faults);
+        List<Report.Group> groups = statistics.entrySet().stream()
+                .map(entry -> entry.getValue().createGroup(placement.listReadyReplicas(entry.getKey())))
+                .toList();
+        List<Report.Goal> goals = groups.stream()
+                .flatMap(group -> evaluateGoals(group, header.scenario()).stream())
+                .toList();
+        List<String> errors = listErrors(history);
+        boolean enforced = header.scale() >= 1 && !header.external();
+        boolean passed = errors.isEmpty()
+                && verdicts.join().stream().noneMatch(verdict -> verdict.status() == Verdict.Status.VIOLATED)
+                && (!enforced || goals.stream().allMatch(Report.Goal::met));
+        long attemptCount = Arrays.stream(attemptsBySecond).asLongStream().sum();
+        Started started = history.selectEvents(Started.class).getFirst();
+        return new Report(
+                FORMAT_VERSION,
+                passed,
+                header,
+                errors,
+                verdicts.join(),
+                enforced,
+                goals,
+                groups,
+                new Report.Generator(
+                        attemptCount,
+                        Arrays.stream(attemptsBySecond).max().orElse(0),
+                        lag.computePercentileMs(50),
+                        lag.computePercentileMs(99),
+                        lag.computeFiniteMaximumMs(),
+                        (double) history.computeClockErrorMicros() / 1000),
+                new Report.StartUp(
+                        started.clusterStartS(), started.pinnedReadyS(), started.warmUpS(), started.settled()),
+                ResourceStatistics.computeCpu(history, attemptCount),
+                ResourceStatistics.computeMemory(history),
+                placement.createPlacement(),
+                ResourceStatistics.computeStore(history),
+                placement.listChanges(),
+                groupFaults(history, faults));
+    }
+
+    private static List<String> listErrors(History history) {
+        List<String> errors = new ArrayList<>(history.selectEvents(RunError.class).stream()
+                .map(error -> "at " + history.convertToSeconds(error.atMicros()) + " s: " + error.message())
+                .toList());
+        int finishedCount = history.selectEvents(Finished.class).size();
+        if (finishedCount != history.getHeader().sourceCount()) {
+            errors.add("only " + finishedCount + " of the run's "
+                    + history.getHeader().sourceCount() + " histories are present and complete");
+        }
+        return errors;
+    }
+
+    private static List<Report.Goal> evaluateGoals(Report.Group group, Scenario scenario) {
+        Scenario.Expectation expected = scenario.expect().get(group.name());
+        List<Report.Goal> goals = new ArrayList<>();
+        if (expected == null) {
+            return goals;
+        }
+        if (expected.p99Ms() != null) {
+            goals.add(new Report.Goal(
+                    group.name(), "p99_ms", group.p99Ms(), expected.p99Ms(), group.p99Ms() <= expected.p99Ms()));
+        }
+        if (expected.worstSecondP99Ms() != null) {
+            goals.add(new Report.Goal(
+                    group.name(),
+                    "worst_second_p99_ms",
+                    group.worstSecondP99Ms(),
+                    expected.worstSecondP99Ms(),
+                    group.worstSecondP99Ms() <= expected.worstSecondP99Ms()));
+        }
+        if (expected.minSuccessRatio() != null) {
+            goals.add(new Report.Goal(
+                    group.name(),
+                    "min_success_ratio",
+                    group.successRatio(),
+                    expected.minSuccessRatio(),
+                    group.successRatio() >= expected.minSuccessRatio()));
+        }
+        for (Scenario.GoodputGoal goal : expected.minGoodputRps()) {
+            double goodput = group.series().goodput().subList(goal.fromS(), goal.toS()).stream()
+                    .mapToInt(Integer::intValue)
+                    .average()
+                    .orElse(0);
+            goals.add(new Report.Goal(
+                    group.name(),
+                    "min_goodput_rps[" + goal.fromS() + "," + goal.toS() + "]",
+                    roundFigure(goodput),
+                    roundFigure(goal.rps()),
+                    goodput >= goal.rps()));
+        }
+        return goals;
+    }
+
+    /** Joins the faults of one kind that began within the same second. */
+    private static List<Report.Fault> groupFaults(History history, FaultTimeline faults) {
+        Map<String, List<FaultTimeline.Fault>> batches = new LinkedHashMap<>();
+        faults.getFaults()
+                .forEach(fault -> batches.computeIfAbsent(
+                                history.findSecond(fault.interval().fromMicros() + RunClock.SECOND / 2) + " "
+                                        + fault.action() + fault.role(),
+                                key -> new ArrayList<>())
+                        .add(fault));
+        return batches.values().stream()
+                .map(batch -> {
+                    long untilMicros = batch.stream()
+                            .mapToLong(fault -> fault.interval().toMicros())
+                            .max()
+                            .orElseThrow();
+                    FaultTimeline.Fault first = batch.getFirst();
+                    return new Report.Fault(
+                            history.convertToSeconds(first.interval().fromMicros()),
+                            untilMicros >= RunClock.NEVER ? null : history.convertToSeconds(untilMicros),
+                            first.action().getLabel(),
+                            first.role().getLabel(),
+                            batch.stream().map(FaultTimeline.Fault::node).toList());
+                })
+                .toList();
+    }
+
+    static double roundFigure(double value) {
+        return Math.rint(value * 1000) / 1000;
+    }
+
+    /** Writes the report in each of its forms. */
+    public static void writeReport(Report report, Path directory) {
+        try {
+            Directories.createDirectory(directory);
+            Files.writeString(
+                    directory.resolve("report.json"),
+                    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n");
+            Files.writeString(directory.resolve("summary.txt"), TextSummary.formatReport(report));
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot write the report to " + directory + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package com.dinvale.modelpool.bench.report;
+
+import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent.ArtifactPushed;
+import com.dinvale.modelpool.bench.history.HistoryEvent.CpuSampled;
+import com.dinvale.modelpool.bench.history.HistoryEvent.ResourcesSampled;
+import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
+import com.dinvale.modelpool.bench.history.HistoryEvent.StatusSampled;
+import com.dinvale.modelpool.bench.history.HistoryEvent.StoreRead;
+import com.dinvale.modelpool.bench.history.RunClock;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The figures on CPU, memory and the store. */
+final class ResourceStatistics {
+    private static final long MERGE_WINDOW_MICROS = 10 * RunClock.SECOND;
+
+    private ResourceStatistics() {}
+
+    static Report.Cpu computeCpu(History history, long attemptCount) {
+        int seconds = history.countSeconds();
+        TreeMap<Long, String> leaders = new TreeMap<>();
+        history.selectEvents(StatusSampled.class)
+                .forEach(sample -> leaders.put(sample.receivedMicros(), sample.leader()));
+        Map<String, double[]> cores = new TreeMap<>();
+        for (CpuSampled sample : history.selectEvents(CpuSampled.class)) {
+            int second = history.findSecond(sample.atMicros() - RunClock.SECOND / 2);
+            Map.Entry<Long, String> leader = leaders.floorEntry(sample.atMicros());
+            if (second >= 0 && second < seconds) {
+                sample.cpuMillisByNode().forEach((node, millis) -> {
+                    cores.computeIfAbsent(node.replaceFirst("-\\d+$", ""), role -> new double[seconds])[second] +=
+                            (double) millis / 1000;
+                    if (leader != null && leader.getValue().equals(node)) {
+                        cores.computeIfAbsent("leader", role -> new double[seconds])[second] += (double) millis / 1000;
+                    }
+                });
+            }
+        }
+        Map<String, Double> means = new TreeMap<>();
+        Map<String, List<Double>> series = new TreeMap<>();
+        cores.forEach((role, values) -> {
+            means.put(role, Reports.roundFigure(Arrays.stream(values).sum() / seconds));
+            series.put(
+                    role,
+                    Arrays.stream(values).map(Reports::roundFigure).boxed().toList());
+        });
+        double microsPerCore = 1e6 * seconds / (double) Math.max(1, attemptCount);
+        return new Report.Cpu(
+                Reports.roundFigure(means.getOrDefault("gateway", 0.0) * microsPerCore),
+                Reports.roundFigure(means.getOrDefault("generator", 0.0) * microsPerCore),
+                means.getOrDefault("leader", 0.0),
+                Collections.max(series.getOrDefault("leader", List.of(0.0))),
+                means,
+                series);
+    }
+
+    /** Joins the hosts' samples that were taken at about the same time. */
+    static Report.Memory computeMemory(History history) {
+        Map<List<Long>, Report.Resources> merged = new LinkedHashMap<>();
+        for (ResourcesSampled sample : history.selectEvents(ResourcesSampled.class)) {
+            long window = sample.complete()
+                    ? Long.MAX_VALUE
+                    : Math.floorDiv(sample.atMicros() - history.getStartMicros(), MERGE_WINDOW_MICROS);
+            Report.Resources resources = merged.computeIfAbsent(
+                    List.of(window),
+                    key -> new Report.Resources(
+                            history.convertToSeconds(sample.atMicros()), sample.complete(), new TreeMap<>()));
+            sample.byRole()
+                    .forEach((role, value) -> resources.byRole().merge(role, value, ResourceStatistics::mergeMeans));
+        }
+        List<Report.Resources> samples = merged.values().stream()
+                .sorted(Comparator.comparingDouble(Report.Resources::atS))
+                .toList();
+        return new Report.Memory(
+                Math.rint(samples.stream()
+                        .mapToDouble(sample -> sample.byRole().values().stream()
+                                .mapToDouble(role -> role.nodeCount() * role.pssMib())
+                                .sum())
+                        .max()
+                        .orElse(0)),
+                samples);
+    }
+
+    private static RoleResources mergeMeans(RoleResources first, RoleResources second) {
+        int count = first.nodeCount() + second.nodeCount();
+        double weight = (double) second.nodeCount() / count;
+        return new RoleResources(
+                count,
+                first.pssMib() + weight * (second.pssMib() - first.pssMib()),
+                first.threadCount() + weight * (second.threadCount() - first.threadCount()),
+                first.descriptorCount() + weight * (second.descriptorCount() - first.descriptorCount()));
+    }
+
+    static Report.Store computeStore(History history) {
+        Map<String, Double> copies = new TreeMap<>();
+        List<StoreRead> reads = history.selectEvents(StoreRead.class);
+        for (ArtifactPushed artifact : history.selectEvents(ArtifactPushed.class)) {
+            long bytes = reads.stream()
+                    .mapToLong(read -> read.bytesByDigest().getOrDefault(artifact.digest(), 0L))
+                    .sum();
+            if (bytes > 0) {
+                copies.put(
+                        history.getWorkload().getModels().get(artifact.model()).name() + "." + artifact.generation(),
+                        Reports.roundFigure((double) bytes / (double) artifact.sizeBytes()));
+            }
+        }
+        return new Report.Store(
+                reads.stream().mapToLong(StoreRead::totalBytes).sum(),
+                copies.values().stream().max(Double::compare).orElse(0.0),
+                copies);
+    }
+}

@@ -1,0 +1,162 @@
+package com.dinvale.modelpool.bench.run;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.bench.history.HistoryEvent.FaultBegan;
+import com.dinvale.modelpool.bench.history.HistoryEvent.FaultEnded;
+import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.NodeProcesses;
+import com.dinvale.modelpool.launcher.Polling;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Injects faults into this host's nodes, ends them and records both. Thread-safe. */
+public final class FaultInjector {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+    private static final long READY_POLL_MILLIS = 100;
+
+    private final RunContext context;
+    private final NodeProcesses processes;
+    private final AdminClient admin;
+    private final StatusSampler sampler;
+    private final @Nullable BiConsumer<List<String>, Boolean> partitioner;
+    /** The newest fault of each node that has one. */
+    private final Map<String, ScenarioEvent.Fault> openFaults = new ConcurrentHashMap<>();
+
+    /** Without a {@code partitioner}, a partition becomes a pause. */
+    public FaultInjector(
+            RunContext context,
+            NodeProcesses processes,
+            AdminClient admin,
+            StatusSampler sampler,
+            @Nullable BiConsumer<List<String>, Boolean> partitioner) {
+        this.context = context;
+        this.processes = processes;
+        this.admin = admin;
+        this.sampler = sampler;
+        this.partitioner = partitioner;
+    }
+
+    /** Begins each of the scenario's faults at its time, on the nodes that {@code victims} returns then. */
+    public void runFaults(Function<ScenarioEvent.Fault, List<String>> victims) throws InterruptedException {
+        for (ScenarioEvent event : context.getWorkload().getScenario().events()) {
+            if (event instanceof ScenarioEvent.Fault fault) {
+                context.getClock().sleepUntil(context.getClock().convertScenarioTime(fault.atS()));
+                List<String> ids = victims.apply(fault);
+                if (!ids.isEmpty()) {
+                    context.startTask(() -> runFault(fault, ids));
+                }
+            }
+        }
+    }
+
+    private void runFault(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
+        if (fault.action() == Action.RESTART) {
+            restartInBatches(fault, ids);
+            return;
+        }
+        BiConsumer<List<String>, Boolean> network = fault.action() == Action.PARTITION ? partitioner : null;
+        Action action = fault.action() == Action.PARTITION && network == null ? Action.PAUSE : fault.action();
+        recordBeginning(fault, action, ids);
+        if (network != null) {
+            network.accept(ids, true);
+        } else {
+            ids.forEach(action == Action.KILL ? processes::killNode : processes::pauseNode);
+        }
+        printFault(action.getLabel(), ids);
+        Double durationS = fault.durationS();
+        if (durationS == null) {
+            return;
+        }
+        context.getClock().sleepUntil(context.getClock().convertScenarioTime(fault.atS() + durationS));
+        printFault("end of " + action.getLabel(), ids);
+        if (network != null) {
+            network.accept(ids, false);
+        } else if (action == Action.PAUSE) {
+            ids.forEach(processes::resumeNode);
+        } else {
+            ids.parallelStream().forEach(id -> processes.startNode(id, fault.wipeDisk()));
+        }
+        waitForRecovery(fault, ids);
+    }
+
+    private void restartInBatches(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
+        int batchSize = Math.ceilDiv(ids.size(), fault.batches());
+        for (int from = 0; from < ids.size(); from += batchSize) {
+            List<String> batch = ids.subList(from, Math.min(ids.size(), from + batchSize));
+            recordBeginning(fault, Action.RESTART, batch);
+            printFault("restart", batch);
+            batch.forEach(processes::terminateNode);
+            batch.forEach(id -> processes.startNode(id, fault.wipeDisk()));
+            waitForRecovery(fault, batch);
+            long readyMicros = context.getClock().readMicros();
+            // As an operator would, wait for the warm set before the next batch.
+            Polling.waitUntil(
+                    READY_TIMEOUT,
+                    () -> "the pinned replicas after restarting " + batch,
+                    () -> sampler.getLatest().sample().requestedMicros() > readyMicros
+                            && (fault.role() != NodeRole.WORKER || sampler.countMissingPinned() == 0));
+        }
+    }
+
+    private void recordBeginning(ScenarioEvent.Fault fault, Action action, List<String> ids) {
+        long atMicros = context.getClock().readMicros();
+        for (String id : ids) {
+            openFaults.put(id, fault);
+            context.getHistory().addEvent(new FaultBegan(atMicros, action, fault.role(), id));
+        }
+        sampler.requestFastSampling();
+    }
+
+    /** Ends each node's fault when it is ready again, unless a later fault has taken over. */
+    private void waitForRecovery(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
+        Set<String> pending = new TreeSet<>(ids);
+        long timeoutMicros = context.getClock().readMicros() + READY_TIMEOUT.toSeconds() * RunClock.SECOND;
+        while (!pending.isEmpty()) {
+            pending.removeIf(id -> !fault.equals(openFaults.get(id)));
+            Map<String, CompletableFuture<Integer>> probes = new TreeMap<>();
+            pending.forEach(id ->
+                    probes.put(id, admin.probeReadiness(processes.getNode(id).parseHttpAddress())));
+            probes.forEach((id, probe) -> {
+                if (probe.join() == 200 && openFaults.remove(id, fault)) {
+                    context.getHistory()
+                            .addEvent(new FaultEnded(context.getClock().readMicros(), id));
+                    pending.remove(id);
+                } else if (fault.equals(openFaults.get(id))) {
+                    processes.checkRunning(id);
+                }
+            });
+            if (!pending.isEmpty() && context.getClock().readMicros() > timeoutMicros) {
+                context.recordError(pending + " did not become ready within " + READY_TIMEOUT.toSeconds()
+                        + " s of the fault's end");
+                return;
+            }
+            Thread.sleep(READY_POLL_MILLIS);
+        }
+    }
+
+    private void printFault(String verb, List<String> ids) {
+        context.printProgress(">>> " + verb + " "
+                + (ids.size() > 4 ? ids.size() + " nodes: " + ids.subList(0, 3) + " ..." : ids.toString()));
+    }
+
+    /** Records an error for each node that has exited without a fault. */
+    public void checkNodes() {
+        processes.getNodes().stream()
+                .map(ClusterNode::id)
+                .filter(id -> !openFaults.containsKey(id) && !processes.isRunning(id))
+                .forEach(id -> context.recordError(id + " exited without a fault; " + processes.readLogTail(id)));
+    }
+}

@@ -1,0 +1,284 @@
+package com.dinvale.modelpool.bench.run;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
+import com.dinvale.modelpool.bench.history.HistoryWriter;
+import com.dinvale.modelpool.bench.history.RunClock;
+import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.load.Gateways;
+import com.dinvale.modelpool.bench.load.LoadGenerator;
+import com.dinvale.modelpool.bench.report.Report;
+import com.dinvale.modelpool.bench.report.Reports;
+import com.dinvale.modelpool.bench.report.TextSummary;
+import com.dinvale.modelpool.bench.scenario.Action;
+import com.dinvale.modelpool.bench.scenario.Protocol;
+import com.dinvale.modelpool.bench.scenario.Scaling;
+import com.dinvale.modelpool.bench.scenario.Scenario;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
+import com.dinvale.modelpool.bench.scenario.Workload;
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import com.dinvale.modelpool.launcher.Directories;
+import com.dinvale.modelpool.launcher.Installation;
+import com.dinvale.modelpool.launcher.LocalCluster;
+import com.dinvale.modelpool.launcher.NamespaceNetwork;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Runs a scenario on this machine, and leaves its history, its report and the nodes' logs in one directory. */
+public final class LocalRun {
+    private static final int MIN_WARM_UP_SECONDS = 20;
+    private static final int MAX_WARM_UP_SECONDS = 60;
+    private static final int MIN_WORKERS_TO_PIN = 100;
+
+    private final BenchSettings settings;
+    private final Path directory;
+    private final PrintStream output;
+    private final RunHeader header;
+    private final boolean namespaces;
+    private final Map<String, String> cpuSets;
+
+    public LocalRun(Scenario source, BenchSettings settings, Path outputDirectory, PrintStream output) {
+        this.settings = settings;
+        this.output = output;
+        boolean external = !settings.endpoints().isEmpty();
+        Scenario scenario = new Scaling(
+                        settings.scale(),
+                        Objects.requireNonNullElse(settings.seed(), source.seed()),
+                        settings.extensionS(),
+                        settings.endpoints().size())
+                .applyTo(source);
+        Scenario.Pool pool = scenario.pool();
+        directory = createOutputDirectory(outputDirectory);
+        List<String> notes = new ArrayList<>();
+        boolean coresSuffice = pool.workers() * pool.workerSlots() <= Machine.countBurnSlots(pool.gateways());
+        String compute = Objects.requireNonNullElse(settings.compute(), coresSuffice && !external ? "burn" : "wait");
+        if (settings.compute() == null) {
+            notes.add("chose --compute " + compute + " for " + pool.workers() * pool.workerSlots() + " slots on "
+                    + Machine.countCores() + " cores");
+        }
+        double sizeScale = Objects.requireNonNullElseGet(
+                settings.sizeScale(),
+                () -> compute.equals("burn") && Machine.fitsRealSizes(pool, directory) ? 1 : Machine.DENSE_SIZE_SCALE);
+        if (settings.sizeScale() == null) {
+            notes.add("chose --size-scale " + (sizeScale == 1 ? "1" : "1/256") + " for this machine's memory and disk");
+        }
+        boolean partitions = !external
+                && scenario.events().stream()
+                        .anyMatch(event ->
+                                event instanceof ScenarioEvent.Fault fault && fault.action() == Action.PARTITION);
+        namespaces = partitions && NamespaceNetwork.isSupported();
+        if (partitions && !namespaces) {
+            notes.add("partitions are replaced with pauses, because network namespaces need root and iproute2");
+        }
+        if (external) {
+            notes.add("the load goes to " + settings.endpoints()
+                    + "; the scenario's events are skipped and no promise is checked");
+        }
+        boolean burn = compute.equals("burn");
+        cpuSets = !external
+                        && Objects.requireNonNullElse(
+                                settings.pinCpus(), pool.workers() >= MIN_WORKERS_TO_PIN || (burn && sizeScale == 1))
+                ? Machine.divideCpus(new Workload(scenario, sizeScale, compute), burn)
+                : Map.of();
+        if (!cpuSets.isEmpty()) {
+            notes.add("the generator, the controllers and each gateway have CPUs of their own");
+        }
+        String tier = external
+                ? "external"
+                : burn ? "burn" : pool.workers() >= 4000 ? "10x" : pool.workers() >= 400 ? "dense" : "small";
+        Protocol protocol = external
+                ? Protocol.REST
+                : Objects.requireNonNullElse(
+                        settings.protocol(), Objects.requireNonNullElse(source.protocol(), Protocol.GRPC));
+        header = new RunHeader(
+                scenario,
+                settings.scale(),
+                sizeScale,
+                compute,
+                protocol,
+                settings.tls(),
+                tier,
+                Machine.describeHardware(),
+                Installation.getCurrent().readCommit(),
+                UUID.randomUUID().toString(),
+                0,
+                1,
+                external,
+                notes);
+    }
+
+    /** Creates {@code directory}, which must not hold another run or a cluster, because a run deletes its cluster's data. */
+    public static Path createOutputDirectory(Path directory) {
+        for (String name : List.of(HistoryWriter.FILE_NAME, "cluster", "logs")) {
+            if (Files.exists(directory.resolve(name))) {
+                throw new InvalidInputException(directory.resolve(name) + " exists; give --output a new directory");
+            }
+        }
+        return Directories.createDirectory(directory.toAbsolutePath().normalize());
+    }
+
+    /** Runs the scenario, stops every node whatever happens, and prints and returns the report. */
+    public Report runScenario() {
+        output.println(TextSummary.describeRun(header));
+        header.notes().forEach(note -> output.println("note: " + note));
+        output.println(
+                "Output: " + directory + ". Progress shows successes/offered per second and the p99 of the successes.");
+        RunPhases.runInterruptibly(() -> {
+            RunContext context = new RunContext(header, directory, output);
+            try {
+                if (header.external()) {
+                    loadEndpoints(context);
+                } else {
+                    runOnCluster(context);
+                }
+                context.getHistory().addEvent(new Finished(context.getClock().readMicros()));
+            } finally {
+                RunPhases.runUninterruptibly(context::close);
+            }
+        });
+        Report report = Reports.createReport(new History(List.of(directory.resolve(HistoryWriter.FILE_NAME))));
+        Reports.writeReport(report, directory);
+        output.print("\nReport: " + directory.resolve("report.html") + "\n" + TextSummary.formatReport(report));
+        return report;
+    }
+
+    private void loadEndpoints(RunContext context) throws InterruptedException {
+        LoadGenerator.touchMemory(context.getWorkload());
+        try (Gateways gateways = new Gateways(
+                        settings.endpoints().stream()
+                                .map(address -> new Gateways.Endpoint(address, address))
+                                .toList(),
+                        null);
+                LoadGenerator load = startLoad(context, gateways)) {
+            warmUp(context, load::takeProgress, () -> true, 0, 0);
+            context.startTask(new ResourceSampler(context, List::of)::runCpuSampling);
+            RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
+            RunPhases.waitForTasks(List.of(load.getFinished()));
+        }
+    }
+
+    private LoadGenerator startLoad(RunContext context, Gateways gateways) {
+        return new LoadGenerator(
+                context.getWorkload(), header.protocol(), gateways, context.getClock(), context.getHistory(), 0, 1);
+    }
+
+    private void runOnCluster(RunContext context) throws InterruptedException {
+        Path clusterDirectory = directory.resolve("cluster");
+        context.printProgress("starting the cluster");
+        CompletableFuture<Void> touched =
+                CompletableFuture.runAsync(() -> LoadGenerator.touchMemory(context.getWorkload()));
+        try {
+            LocalCluster cluster = LocalCluster.start(
+                    Installation.getCurrent(), clusterDirectory, RunPhases.createSpec(header, namespaces, cpuSets));
+            try {
+                touched.join();
+                driveCluster(context, cluster);
+            } finally {
+                RunPhases.runUninterruptibly(() -> {
+                    context.stopTasks();
+                    cluster.close();
+                });
+            }
+        } finally {
+            RunPhases.runUninterruptibly(() -> deleteClusterData(clusterDirectory));
+        }
+    }
+
+    /** Deletes a stopped cluster's directory, after moving its logs next to it. */
+    public static void deleteClusterData(Path clusterDirectory) {
+        if (ClusterManifest.existsIn(clusterDirectory)) {
+            LocalCluster.stopCluster(ClusterManifest.readFrom(clusterDirectory));
+        }
+        Path logs = clusterDirectory.resolve("logs");
+        if (!Files.exists(logs)
+                || logs.toFile()
+                        .renameTo(clusterDirectory.resolveSibling("logs").toFile())) {
+            Directories.deleteDirectory(clusterDirectory);
+        }
+    }
+
+    private void driveCluster(RunContext context, LocalCluster cluster) throws InterruptedException {
+        RunClock clock = context.getClock();
+        double clusterStartS = (double) clock.readMicros() / RunClock.SECOND;
+        StatusSampler sampler = new StatusSampler(context, cluster.getAdminClient());
+        PoolDriver pool = new PoolDriver(context, cluster.getAdminClient(), sampler);
+        FaultInjector injector = new FaultInjector(
+                context,
+                cluster.getProcesses(),
+                cluster.getAdminClient(),
+                sampler,
+                namespaces ? cluster::setPartitioned : null);
+        context.printProgress("pushing the artifacts");
+        pool.pushArtifacts(cluster.getManifest(), cluster.getDirectory().resolve("artifacts"));
+        context.startTask(sampler::runSampling);
+        long appliedMicros = clock.readMicros();
+        pool.applyInitialPool();
+        RunPhases.waitForPinned(
+                context,
+                sampler,
+                () -> cluster.getProcesses()
+                        .getNodes()
+                        .forEach(node -> cluster.getProcesses().checkRunning(node.id())));
+        double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
+        Machine.pinGenerator(cpuSets);
+        ResourceSampler resources = new ResourceSampler(context, cluster.getProcesses()::getNodes);
+        try (Gateways gateways = RunPhases.createGateways(cluster.getManifest());
+                LoadGenerator load = startLoad(context, gateways)) {
+            context.startTask(pool::runReads);
+            Supplier<String> progress = () -> load.takeProgress() + " | " + sampler.formatProgress();
+            warmUp(context, progress, () -> sampler.getLatest().sample().settled(), clusterStartS, pinnedReadyS);
+            VictimSelector selector = new VictimSelector(context.getWorkload());
+            Future<?> faults = context.startTask(
+                    () -> injector.runFaults(fault -> selector.selectVictims(fault, sampler.getLatest())));
+            Future<?> changes = context.startTask(pool::runChanges);
+            context.startTask(resources::runCpuSampling);
+            context.startTask(resources::runResourceSampling);
+            RunContext.Task recordStoreTotals = RunPhases.startStoreSampling(context, cluster.getManifest());
+            RunPhases.printProgressUntil(context, progress, load.getFinished()::isDone);
+            RunPhases.waitForTasks(List.of(load.getFinished(), faults, changes));
+            injector.checkNodes();
+            context.stopTasks();
+            pool.readPool();
+            recordStoreTotals.runTask();
+            resources.sampleResources(true);
+        }
+    }
+
+    private void warmUp(
+            RunContext context,
+            Supplier<String> progress,
+            BooleanSupplier settled,
+            double clusterStartS,
+            double pinnedReadyS)
+            throws InterruptedException {
+        RunClock clock = context.getClock();
+        long firstMicros = clock.readMicros();
+        long minMicros = Objects.requireNonNullElse(settings.warmUpS(), MIN_WARM_UP_SECONDS) * RunClock.SECOND;
+        long maxMicros = Objects.requireNonNullElse(settings.warmUpS(), MAX_WARM_UP_SECONDS) * RunClock.SECOND;
+        RunPhases.printProgressUntil(
+                context,
+                () -> "warm-up " + progress.get(),
+                () -> clock.readMicros() - firstMicros >= (settled.getAsBoolean() ? minMicros : maxMicros));
+        // The services draw arrivals a few milliseconds ahead, so the start is announced before it happens.
+        clock.setStartMicros(clock.readMicros() + RunClock.SECOND / 2);
+        context.getHistory()
+                .addEvent(new Started(
+                        clock.getStartMicros(),
+                        clusterStartS,
+                        pinnedReadyS,
+                        (double) (clock.getStartMicros() - firstMicros) / RunClock.SECOND,
+                        settled.getAsBoolean()));
+    }
+}

@@ -1,0 +1,21 @@
+package com.dinvale.modelpool.bench.scenario;
+
+import java.util.Locale;
+
+/** The kinds of scenario event. */
+public enum Action {
+    KILL,
+    PAUSE,
+    PARTITION,
+    /** SIGTERM and a new start, one batch of nodes after another. */
+    RESTART,
+    SET_QUOTA,
+    ROLL_OUT,
+    REVOKE_PREVIOUS,
+    /** Stands for a seeded series of kills, pauses and partitions. */
+    RANDOM_FAULTS;
+
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

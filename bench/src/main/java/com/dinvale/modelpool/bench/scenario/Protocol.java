@@ -1,0 +1,24 @@
+package com.dinvale.modelpool.bench.scenario;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.util.Locale;
+
+/** How the client services call the pool. */
+public enum Protocol {
+    GRPC,
+    REST,
+    JAVA_CLIENT;
+
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public static Protocol parseProtocol(String text) {
+        for (Protocol protocol : values()) {
+            if (protocol.getLabel().equalsIgnoreCase(text)) {
+                return protocol;
+            }
+        }
+        throw new InvalidInputException("protocol is '" + text + "'; it must be grpc, rest or java-client");
+    }
+}
