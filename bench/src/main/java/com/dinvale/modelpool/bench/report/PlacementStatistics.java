@@ -13,7 +13,6 @@ import com.dinvale.modelpool.bench.scenario.Workload.Model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
