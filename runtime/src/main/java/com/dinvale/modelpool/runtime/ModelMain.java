@@ -29,11 +29,12 @@ public final class ModelMain {
     }
 
     /** Arguments: the runtime, the launch id and the worker's slot count. */
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         Linux.killOnParentExit();
         Linux.ignoreTerminationSignals();
         Linux.disableTimerSlack();
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
+        process.runtime.initializeRuntime();
         for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
             int slotIndex = index;
             Thread.ofPlatform().name("slot-" + index).daemon().start(() -> process.serveConnection(slotIndex));

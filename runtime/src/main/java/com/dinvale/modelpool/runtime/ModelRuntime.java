@@ -19,7 +19,14 @@ public enum ModelRuntime {
         }
     }
 
+    /** Does what needs no artifact. The memory that it takes does not count against the model's. */
+    void initializeRuntime() throws IOException {
+        if (this == ONNX) {
+            OnnxModel.loadLibraries();
+        }
+    }
+
     Model loadModel(Path artifact, long memoryBytes) throws IOException {
-        return new SyntheticModel(artifact, memoryBytes);
+        return this == ONNX ? new OnnxModel(artifact) : new SyntheticModel(artifact, memoryBytes);
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import ai.onnxruntime.OrtException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
@@ -54,6 +55,11 @@ public final class ModelCommand {
         this.cacheDirectory = cacheDirectory;
     }
 
+    /** Returns the command of a training run, which writes an ahead-of-time cache to {@code file} when it exits. */
+    ModelCommand withCacheOutput(Path file) {
+        return new ModelCommand(workingDirectory, slotCount, List.of("-XX:AOTCacheOutput=" + file), null);
+    }
+
     Path getWorkingDirectory() {
         return workingDirectory;
     }
@@ -90,15 +96,14 @@ public final class ModelCommand {
         builder.environment().clear();
         builder.environment().put("LC_ALL", "C.UTF-8");
         builder.environment().put("MALLOC_ARENA_MAX", "1");
+        builder.environment().put("ORT_DISABLE_TELEMETRY", "1");
         return builder;
     }
 
     /** Lists only the jars that the runtime needs, because a JVM opens and checks each at its start. */
     private static String createClassPath(ModelRuntime runtime) {
         Stream<Class<?>> classes = Stream.of(ModelMain.class, Tensor.class, JsonParser.class);
-        return (runtime == ModelRuntime.ONNX
-                        ? Stream.concat(classes, Stream.of(ai.onnxruntime.OrtException.class))
-                        : classes)
+        return (runtime == ModelRuntime.ONNX ? Stream.concat(classes, Stream.of(OrtException.class)) : classes)
                 .map(ModelCommand::findLocation)
                 .collect(Collectors.joining(File.pathSeparator));
     }

@@ -176,6 +176,12 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         }
     }
 
+    /** Lets the process exit by itself, which a training run needs in order to write its cache. */
+    void requestExit() {
+        stopped = true;
+        Objects.requireNonNull(control).close();
+    }
+
     @Override
     public void updateModel(ModelPolicy next) {
         boolean critical = next.getPriority() == Priority.CRITICAL;

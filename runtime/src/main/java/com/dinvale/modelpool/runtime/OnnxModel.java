@@ -1,0 +1,136 @@
+package com.dinvale.modelpool.runtime;
+
+import ai.onnxruntime.OnnxTensor;
+import ai.onnxruntime.OnnxValue;
+import ai.onnxruntime.OrtEnvironment;
+import ai.onnxruntime.OrtException;
+import ai.onnxruntime.OrtLoggingLevel;
+import ai.onnxruntime.OrtSession;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. */
+final class OnnxModel implements Model {
+    private final OrtEnvironment environment;
+    private final OrtSession session;
+    private final Signature signature;
+
+    OnnxModel(Path artifact) {
+        environment = OrtEnvironment.getEnvironment();
+        try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
+            options.setIntraOpNumThreads(1);
+            options.setInterOpNumThreads(1);
+            // An arena would keep the memory of the largest request for good.
+            options.setCPUArenaAllocator(false);
+            // The session's error log can quote input values.
+            options.setSessionLogLevel(OrtLoggingLevel.ORT_LOGGING_LEVEL_FATAL);
+            session = environment.createSession(artifact.toString(), options);
+            signature = new Signature(
+                    "onnx_onnxv1",
+                    session.getInputInfo().values().stream()
+                            .map(OnnxTensors::describeNode)
+                            .toList(),
+                    session.getOutputInfo().values().stream()
+                            .map(OnnxTensors::describeNode)
+                            .toList());
+        } catch (OrtException e) {
+            throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
+        }
+        signature.inputs().forEach(OnnxTensors::checkInputType);
+    }
+
+    /**
+     * Loads the native libraries from the working directory, which a worker's model processes share. ONNX Runtime would
+     * otherwise extract a copy for each process, and leave it behind when the process is killed.
+     */
+    static void loadLibraries() throws IOException {
+        String platform = System.getProperty("os.arch").equals("amd64") ? "linux-x64" : "linux-aarch64";
+        for (String name : List.of("libonnxruntime.so", "libonnxruntime4j_jni.so")) {
+            if (!Files.exists(Path.of(name))) {
+                String resource = "/ai/onnxruntime/native/" + platform + "/" + name;
+                Path partial = Files.createTempFile(Path.of(""), name, ".partial");
+                try (InputStream library = OrtException.class.getResourceAsStream(resource)) {
+                    if (library == null) {
+                        throw new IOException("ONNX Runtime has no library " + resource);
+                    }
+                    Files.copy(library, partial, StandardCopyOption.REPLACE_EXISTING);
+                    Files.move(partial, Path.of(name), StandardCopyOption.ATOMIC_MOVE);
+                } finally {
+                    Files.deleteIfExists(partial);
+                }
+            }
+        }
+        System.setProperty(
+                "onnxruntime.native.path", Path.of("").toAbsolutePath().toString());
+        try {
+            OrtEnvironment.getEnvironment(OrtLoggingLevel.ORT_LOGGING_LEVEL_ERROR)
+                    .setTelemetry(false);
+        } catch (OrtException e) {
+            throw new IOException("cannot initialize ONNX Runtime: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Signature getSignature() {
+        return signature;
+    }
+
+    /** Returns zeros or empty strings, with 1 for each variable dimension. */
+    @Override
+    public List<Tensor> createWarmUpInputs() {
+        List<Tensor> inputs = new ArrayList<>();
+        for (Signature.Entry input : signature.inputs()) {
+            long[] shape = input.shape().stream()
+                    .mapToLong(dimension -> dimension < 0 ? 1 : dimension)
+                    .toArray();
+            int elementBytes = input.dataType() == DataType.BYTES
+                    ? Integer.BYTES
+                    : input.dataType().getElementBytes();
+            ByteBuffer zeros =
+                    ByteBuffer.allocate(Math.multiplyExact(elementBytes, Tensor.countElements(input.name(), shape)));
+            inputs.add(new Tensor(input.name(), input.dataType(), shape, zeros));
+        }
+        return inputs;
+    }
+
+    @Override
+    public void runInference(List<Tensor> inputs, OutputSink sink) throws IOException {
+        Map<String, OnnxTensor> feeds = new HashMap<>();
+        try (Arena arena = Arena.ofConfined()) {
+            try {
+                for (Tensor input : inputs) {
+                    feeds.put(input.getName(), OnnxTensors.createInput(environment, input, arena));
+                }
+                try (OrtSession.Result result = session.run(feeds)) {
+                    List<Tensor> outputs = new ArrayList<>();
+                    for (Map.Entry<String, OnnxValue> output : result) {
+                        outputs.add(OnnxTensors.readOutput(output.getKey(), (OnnxTensor) output.getValue()));
+                    }
+                    sink.writeOutputs(outputs);
+                }
+            } finally {
+                feeds.values().forEach(OnnxTensor::close);
+            }
+        } catch (OrtException e) {
+            // An operator that rejects the shapes or values of its inputs reports one of these two codes.
+            if (e.getCode() == OrtException.OrtErrorCode.ORT_INVALID_ARGUMENT
+                    || e.getCode() == OrtException.OrtErrorCode.ORT_FAIL) {
+                throw new InvalidInputException("the model rejects the inputs: " + e.getMessage(), e);
+            }
+            throw new OperationFailedException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

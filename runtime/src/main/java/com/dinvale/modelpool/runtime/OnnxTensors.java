@@ -1,0 +1,127 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ai.onnxruntime.NodeInfo;
+import ai.onnxruntime.OnnxJavaType;
+import ai.onnxruntime.OnnxTensor;
+import ai.onnxruntime.OrtEnvironment;
+import ai.onnxruntime.OrtException;
+import ai.onnxruntime.TensorInfo;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts between the protocol's tensors and ONNX Runtime's. */
+final class OnnxTensors {
+    private static final int ALIGNMENT_BYTES = 64;
+
+    private OnnxTensors() {}
+
+    static Signature.Entry describeNode(NodeInfo node) {
+        if (!(node.getInfo() instanceof TensorInfo tensor)) {
+            throw new InvalidInputException("'" + node.getName() + "' is a sequence or a map, but the protocol carries"
+                    + " only tensors; export scikit-learn classifiers with zipmap=False");
+        }
+        return new Signature.Entry(
+                node.getName(),
+                getDataType(node.getName(), tensor),
+                Arrays.stream(tensor.getShape()).boxed().toList());
+    }
+
+    private static DataType getDataType(String name, TensorInfo tensor) {
+        String type = tensor.onnxType.name().replace("ONNX_TENSOR_ELEMENT_DATA_TYPE_", "");
+        return switch (type) {
+            case "FLOAT16" -> DataType.FP16;
+            case "BFLOAT16" -> DataType.BF16;
+            case "FLOAT" -> DataType.FP32;
+            case "DOUBLE" -> DataType.FP64;
+            case "STRING" -> DataType.BYTES;
+            case "BOOL", "UINT8", "UINT16", "UINT32", "UINT64", "INT8", "INT16", "INT32", "INT64" ->
+                DataType.valueOf(type);
+            default ->
+                throw new InvalidInputException(
+                        "tensor '" + name + "' has ONNX type " + type + ", which the protocol cannot carry");
+        };
+    }
+
+    static void checkInputType(Signature.Entry input) {
+        if (List.of(DataType.UINT16, DataType.UINT32, DataType.UINT64).contains(input.dataType())) {
+            throw new InvalidInputException("input '" + input.name() + "' has datatype " + input.dataType()
+                    + ", which ONNX Runtime's Java API cannot pass; declare a signed type and add a Cast");
+        }
+    }
+
+    /** The result uses memory of {@code arena}, because kernels need an alignment that a frame does not have. */
+    static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
+        if (input.getDataType() == DataType.BYTES) {
+            return OnnxTensor.createTensor(environment, decodeStrings(input), input.getShape());
+        }
+        ByteBuffer aligned = arena.allocate(Math.max(1, input.getByteCount()), ALIGNMENT_BYTES)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder())
+                .put(input.getData())
+                .flip();
+        OnnxJavaType type = switch (input.getDataType()) {
+            case FP16 -> OnnxJavaType.FLOAT16;
+            case BF16 -> OnnxJavaType.BFLOAT16;
+            case FP32 -> OnnxJavaType.FLOAT;
+            case FP64 -> OnnxJavaType.DOUBLE;
+            default -> OnnxJavaType.valueOf(input.getDataType().name());
+        };
+        return OnnxTensor.createTensor(environment, aligned, input.getShape(), type);
+    }
+
+    private static String[] decodeStrings(Tensor input) {
+        String[] strings = new String[Tensor.countElements(input.getName(), input.getShape())];
+        ByteBuffer data = input.getData();
+        for (int index = 0; index < strings.length; index++) {
+            int byteCount = data.getInt();
+            try {
+                strings[index] = UTF_8.newDecoder()
+                        .decode(data.slice(data.position(), byteCount))
+                        .toString();
+            } catch (CharacterCodingException e) {
+                throw new InvalidInputException(
+                        "element " + index + " of input '" + input.getName() + "' is not UTF-8", e);
+            }
+            data.position(data.position() + byteCount);
+        }
+        return strings;
+    }
+
+    static Tensor readOutput(String name, OnnxTensor output) throws OrtException {
+        DataType dataType = getDataType(name, output.getInfo());
+        return new Tensor(
+                name,
+                dataType,
+                output.getInfo().getShape(),
+                dataType == DataType.BYTES ? encodeStrings(output.getValue()) : output.getByteBuffer());
+    }
+
+    private static ByteBuffer encodeStrings(Object value) {
+        List<byte[]> elements = new ArrayList<>();
+        collectStrings(value, elements);
+        ByteBuffer data = ByteBuffer.allocate(elements.stream()
+                        .mapToInt(element -> Integer.BYTES + element.length)
+                        .sum())
+                .order(ByteOrder.LITTLE_ENDIAN);
+        elements.forEach(element -> data.putInt(element.length).put(element));
+        return data.flip();
+    }
+
+    private static void collectStrings(Object value, List<byte[]> elements) {
+        if (value instanceof Object[] array) {
+            Arrays.stream(array).forEach(element -> collectStrings(element, elements));
+        } else {
+            elements.add(((String) value).getBytes(UTF_8));
+        }
+    }
+}

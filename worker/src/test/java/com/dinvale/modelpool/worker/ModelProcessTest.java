@@ -1,0 +1,259 @@
+package com.dinvale.modelpool.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.Linux;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModelProcessTest {
+    private static final String HEADER = "{\"compute_ms\": 1, \"load_ms\": 0, \"compute\": \"wait\", \"key\": \"k\"}";
+    private static final Tensor INPUT = Tensor.createBytes("input", new byte[] {1, 2, 3});
+
+    @TempDir
+    Path temporaryDirectory;
+
+    private WorkerFixture worker;
+
+    @BeforeEach
+    void startWorker() throws IOException {
+        // The path is too long for a Unix socket address.
+        worker = new WorkerFixture(Files.createDirectory(temporaryDirectory.resolve("a b" + "d".repeat(120))), 2);
+    }
+
+    @AfterEach
+    void stopWorker() {
+        worker.close();
+    }
+
+    private static void sendSignal(String signal, ProcessHandle process) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private static String readStatusField(Path procDirectory, String name) {
+        try (Stream<String> lines = Files.lines(procDirectory.resolve("status"))) {
+            return lines.filter(line -> line.startsWith(name + ":"))
+                    .findFirst()
+                    .orElseThrow()
+                    .split("\\s+", -1)[1];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Completed runRequest(String model, Tensor... inputs) {
+        return worker.sendRequest(model, inputs).join().message().getCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', ''", "'\uFEFF', '\r'"})
+    void answersWithTheHashOfHeaderAndInputAtEverySize(String prefix, String suffix) throws IOException {
+        String header = prefix + HEADER + suffix;
+        worker.loadModel(worker.createModel("model", header));
+        for (int byteCount : new int[] {0, 1, 16_340, 16_360, 16_384, 70_000, 8 << 20, 5}) {
+            byte[] input = new byte[byteCount];
+            new SplittableRandom(byteCount).nextBytes(input);
+            MessageDigest expected = Digests.createSha256();
+            expected.update(header.getBytes(UTF_8));
+
+            Tensor output = worker.sendRequest("model", Tensor.createBytes("input", input))
+                    .join()
+                    .outputs()
+                    .getFirst();
+
+            assertThat(output.getName()).isEqualTo("output");
+            assertThat(UTF_8.decode(output.getData().position(4)).toString())
+                    .isEqualTo(HexFormat.of().formatHex(expected.digest(input)));
+        }
+    }
+
+    @Test
+    void takesAtLeastItsLoadTimeAndBurnsItsComputeTime() throws IOException {
+        long startNanos = System.nanoTime();
+        worker.loadModel(
+                worker.createModel("model", "{\"compute_ms\": 200, \"load_ms\": 1500, \"compute\": \"burn\"}"));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(1500));
+        ProcessHandle process = worker.listProcesses().getFirst();
+        Duration before = process.info().totalCpuDuration().orElseThrow();
+
+        assertThat(runRequest("model", INPUT).getServiceNanos()).isGreaterThan(200_000_000);
+        // The kernel reports user and system time in ticks of 10 ms each.
+        assertThat(process.info().totalCpuDuration().orElseThrow().minus(before).toMillis())
+                .isGreaterThanOrEqualTo(180);
+    }
+
+    @Test
+    void keepsItsMemoryResidentAndInheritsNoEnvironment() throws IOException {
+        worker.loadModel(worker.createModel("model", HEADER).setMemoryBytes(200 << 20));
+        Path process = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
+
+        assertThat(Long.parseLong(readStatusField(process, "RssAnon"))).isGreaterThan(199 << 10);
+        assertThat(Files.readString(process.resolve("environ")).split("\0"))
+                .containsExactlyInAnyOrder("LC_ALL=C.UTF-8", "MALLOC_ARENA_MAX=1", "ORT_DISABLE_TELEMETRY=1");
+    }
+
+    @Test
+    void rejectsWrongInputsWithTheCauseAndKeepsServing() throws IOException {
+        worker.loadModel(worker.createModel("model", HEADER));
+        Tensor numeric = new Tensor("input", DataType.INT8, new long[] {1}, ByteBuffer.allocate(1));
+
+        assertThat(List.of(
+                        runRequest("model"),
+                        runRequest("model", INPUT, INPUT),
+                        runRequest("model", numeric),
+                        runRequest("model", Tensor.createBytes("other", new byte[0]))))
+                .allMatch(completed -> completed.getStatus() == Completed.Status.INVALID_INPUT)
+                .extracting(Completed::getErrorMessage)
+                .containsExactly(
+                        "input 'input' is missing",
+                        "input 'input' is given twice",
+                        "input 'input' has datatype INT8 and shape [1]; expected BYTES and [1]",
+                        "the model has no input 'other'; its inputs are [input]");
+        assertThat(worker.sendRequest("model", INPUT).join().outputs()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "weights|is not JSON",
+                "{\"load_ms\": 1}|has no compute_ms",
+                "{\"compute_ms\": -1}|compute_ms is '-1'",
+                "{\"compute_ms\": 1, \"compute\": \"spin\"}|compute is 'spin'"
+            })
+    void reportsAMalformedArtifactAndReleasesItsMemory(String header, String cause) throws IOException {
+        worker.startLoad(worker.createModel("model", header));
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.LOAD_FAILED);
+        assertThat(worker.waitForFailure().getMessage()).contains(cause);
+        WorkerFixture.waitUntil("the memory to be released", () -> worker.getReservedBytes() == 0);
+        assertThat(worker.listProcesses()).isEmpty();
+    }
+
+    @Test
+    void reportsAnUnknownRuntime() throws IOException {
+        worker.startLoad(worker.createModel("model", HEADER).setRuntime("torch"));
+
+        assertThat(worker.waitForFailure().getMessage()).contains("runtime 'torch'");
+        WorkerFixture.waitUntil("the memory to be released", () -> worker.getReservedBytes() == 0);
+    }
+
+    @Test
+    void stopsOnlyTheReplicaThatExceedsItsMemory() throws IOException {
+        worker.loadModel(worker.createModel("neighbour", HEADER));
+        ModelPolicy.Builder large = worker.createModel("large", HEADER);
+        try (RandomAccessFile artifact = new RandomAccessFile(large.getActiveDigest(), "rw")) {
+            artifact.setLength(128 << 20);
+        }
+        worker.startLoad(large);
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
+        assertThat(worker.failures).extracting(ReplicaFailure::getModel).containsExactly("large");
+        assertThat(worker.sendRequest("neighbour", INPUT).join().outputs()).hasSize(1);
+    }
+
+    @Test
+    void failsTheRunningRequestOfACrashedProcess() throws Exception {
+        worker.loadModel(worker.createModel("model", HEADER));
+        ProcessHandle process = worker.listProcesses().getFirst();
+        sendSignal("STOP", process);
+        CompletableFuture<WorkerFixture.Reply> reply = worker.sendRequest("model", INPUT);
+        assertThat(worker.isReady("model")).isTrue();
+        process.destroyForcibly();
+
+        assertThat(reply.join().message().getCompleted().getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.CRASHED);
+        assertThat(worker.sendRequest("model", INPUT)
+                        .join()
+                        .message()
+                        .getRefused()
+                        .getCause())
+                .isEqualTo(Refused.Cause.NOT_READY);
+    }
+
+    @Test
+    void killsAStoppedProcessWhoseProbeNeverPasses() throws Exception {
+        worker.loadModel(worker.createModel("model", HEADER));
+        assertThat(worker.sendProbe("model").join().message().getProbeReply().getHealthy())
+                .isTrue();
+        ProcessHandle process = worker.listProcesses().getFirst();
+        sendSignal("STOP", process);
+        CompletableFuture<WorkerFixture.Reply> probe = worker.sendProbe("model");
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);
+        WorkerFixture.waitUntil("the process to exit", () -> !process.isAlive());
+        assertThat(probe.isDone() && probe.join().message().getProbeReply().getHealthy())
+                .isFalse();
+    }
+
+    @Test
+    void survivesSigtermAndFinishesItsRequestsWhenEvicted() throws Exception {
+        worker.loadModel(worker.createModel("model", "{\"compute_ms\": 300, \"compute\": \"wait\"}"));
+        sendSignal("TERM", worker.listProcesses().getFirst());
+        var replies = Stream.generate(() -> worker.sendRequest("model", INPUT))
+                .limit(4)
+                .toList();
+        worker.evictModel("model");
+
+        assertThat(replies).allMatch(reply -> reply.join().outputs().size() == 1);
+        WorkerFixture.waitUntil("the memory to be released", () -> worker.getReservedBytes() == 0);
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void keepsOtherModelsOffTheCpuOfAnExclusiveSlot() throws IOException {
+        int[] cpus = Linux.getAffinity().stream().toArray();
+        assumeTrue(cpus.length > 1, "needs two CPUs");
+        worker.close();
+        worker = new WorkerFixture(temporaryDirectory, cpus.length);
+        worker.loadModel(worker.createModel("standard", HEADER));
+        Path standard = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
+        worker.loadModel(worker.createModel("critical", HEADER).setPriority(Priority.CRITICAL));
+        Path critical = worker.listProcesses().stream()
+                .map(process -> Path.of("/proc/" + process.pid()))
+                .filter(path -> !path.equals(standard))
+                .findFirst()
+                .orElseThrow();
+
+        String exclusiveCpu = Integer.toString(cpus[0]);
+        WorkerFixture.waitUntil(
+                "the critical process to be bound",
+                () -> readStatusField(critical, "Cpus_allowed_list").equals(exclusiveCpu));
+        assertThat(readStatusField(standard, "Cpus_allowed_list").split("[,-]")).doesNotContain(exclusiveCpu);
+        assertThat(readNice(standard)).isGreaterThan(readNice(critical));
+    }
+
+    private static int readNice(Path procDirectory) throws IOException {
+        return Integer.parseInt(Files.readString(procDirectory.resolve("stat")).split(" ", -1)[18]);
+    }
+}

@@ -1,0 +1,237 @@
+package com.dinvale.modelpool.worker;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.DesiredReplica;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.ModelCommand;
+import com.dinvale.modelpool.worker.process.ModelProcess;
+import com.dinvale.modelpool.worker.process.ModelProcesses;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+
+/** A worker core with real model processes. The caller is its leader and its gateway; a digest is a file's path. */
+final class WorkerFixture implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    record Reply(WorkerMessage message, List<Tensor> outputs) {}
+
+    final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
+    private final NodeLoop loop = new NodeLoop("worker");
+    private final Path directory;
+    private final ModelProcesses processes;
+    private final WorkerCore<ByteBuf> core;
+    private final DispatchEndpoint<ByteBuf>.Session session;
+    private final Map<Long, CompletableFuture<Reply>> replies = new HashMap<>();
+    private final Policy.Builder policy = Policy.newBuilder();
+    private long sequence;
+
+    WorkerFixture(Path directory, int slotCount) {
+        this(directory, slotCount, CpuIsolation.Mode.NICE, List.of(), null);
+    }
+
+    WorkerFixture(
+            Path directory, int slotCount, CpuIsolation.Mode mode, List<String> javaOptions, Path cacheDirectory) {
+        this.directory = directory;
+        ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
+        processes = loop.callAndWait(
+                () -> new ModelProcesses(loop, command, new CpuIsolation(mode, slotCount, 0), TIMEOUT));
+        WorkerSpec spec = WorkerSpec.newBuilder()
+                .setSlotCount(slotCount)
+                .setMemoryBytes(64L << 30)
+                .setMaxModels(1000)
+                .build();
+        WorkerCore.LeaderOutput leader = (WorkerReport report) -> {
+            failures.addAll(report.getFailuresList());
+            return true;
+        };
+        core = loop.callAndWait(() -> new WorkerCore<>(
+                "worker",
+                spec,
+                loop,
+                (model, artifact, replicaClass, events) -> {
+                    ModelProcess process = processes.createProcess(model, events);
+                    process.setArtifact(Path.of(artifact.getDigest()));
+                    return process;
+                },
+                GatewaySession.PAYLOADS,
+                leader));
+        session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AssertionError("timed out waiting for " + description);
+            }
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    private void onMessage(WorkerMessage message, ByteBuf payload) {
+        List<Tensor> outputs = List.of();
+        if (payload != null) {
+            outputs = TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(payload)));
+            payload.release();
+        }
+        // The ids of the absent bodies are 0.
+        CompletableFuture<Reply> reply = replies.remove(message.getCompleted().getAttemptId()
+                + message.getRefused().getAttemptId()
+                + message.getProbeReply().getProbeId());
+        if (reply != null) {
+            reply.complete(new Reply(message, outputs));
+        }
+    }
+
+    /** Writes an artifact with {@code header} as its first line, and returns a model that approves it. */
+    ModelPolicy.Builder createModel(String name, String header) throws IOException {
+        return createModel(name, Files.writeString(directory.resolve(name), header + "\n"));
+    }
+
+    static ModelPolicy.Builder createModel(String name, Path artifact) {
+        return ModelPolicy.newBuilder()
+                .setName(name)
+                .setRuntime("synthetic")
+                .setMemoryBytes(1 << 20)
+                .setDeadlineNanos(TIMEOUT.toNanos())
+                .setActiveDigest(artifact.toString())
+                .addApproved(ApprovedArtifact.newBuilder().setDigest(artifact.toString()));
+    }
+
+    /** A critical model gets one exclusive slot. */
+    void startLoad(ModelPolicy.Builder model) {
+        loop.callAndWait(() -> {
+            policy.addModels(model).setRevision(++sequence);
+            core.applyPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy).build());
+            core.applyAssignment(Assignment.newBuilder()
+                    .setSequence(++sequence)
+                    .addReplicas(DesiredReplica.newBuilder()
+                            .setModel(model.getName())
+                            .setDigest(model.getActiveDigest())
+                            .setExclusiveSlots(model.getPriority() == Priority.CRITICAL ? 1 : 0))
+                    .build());
+            return null;
+        });
+    }
+
+    void loadModel(ModelPolicy.Builder model) {
+        startLoad(model);
+        waitUntil(model.getName() + " to be ready", () -> {
+            if (failures.stream().anyMatch(failure -> failure.getModel().equals(model.getName()))) {
+                throw new AssertionError("the load failed: " + failures);
+            }
+            return isReady(model.getName());
+        });
+    }
+
+    void evictModel(String name) {
+        loop.execute(() -> core.applyAssignment(Assignment.newBuilder()
+                .setSequence(++sequence)
+                .addEvictions(Eviction.newBuilder().setModel(name).setDigest(getDigest(name)))
+                .build()));
+    }
+
+    boolean isReady(String name) {
+        return loop.callAndWait(core::listReplicas).stream()
+                .anyMatch(replica -> replica.getModel().equals(name) && replica.getState() == ReplicaState.READY);
+    }
+
+    long getReservedBytes() {
+        return loop.callAndWait(core::getReservedBytes);
+    }
+
+    ReplicaFailure waitForFailure() {
+        waitUntil("a failure", () -> !failures.isEmpty());
+        return failures.getFirst();
+    }
+
+    /** Returns the model processes of this fixture. */
+    List<ProcessHandle> listProcesses() {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> {
+                    try {
+                        return Files.isSameFile(Path.of("/proc/" + child.pid() + "/cwd"), directory.resolve("run"));
+                    } catch (IOException e) {
+                        return false;
+                    }
+                })
+                .toList();
+    }
+
+    private String getDigest(String name) {
+        return core.getPolicy().findModel(name).getActiveDigest();
+    }
+
+    CompletableFuture<Reply> sendRequest(String name, Tensor... inputs) {
+        ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)));
+        TensorBatch.encodeTensors(List.of(inputs), batch);
+        return sendMessage(
+                id -> GatewayMessage.newBuilder()
+                        .setDispatch(Dispatch.newBuilder()
+                                .setAttemptId(id)
+                                .setModel(name)
+                                .setDigest(getDigest(name))
+                                .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
+                Unpooled.wrappedBuffer(batch.flip()));
+    }
+
+    CompletableFuture<Reply> sendProbe(String name) {
+        return sendMessage(
+                id -> GatewayMessage.newBuilder()
+                        .setProbe(
+                                Probe.newBuilder().setProbeId(id).setModel(name).setDigest(getDigest(name))),
+                null);
+    }
+
+    private CompletableFuture<Reply> sendMessage(LongFunction<GatewayMessage.Builder> message, ByteBuf payload) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        loop.execute(() -> {
+            replies.put(++sequence, reply);
+            session.onMessage(message.apply(sequence).build(), payload);
+        });
+        return reply.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(core::drainReplicas);
+        waitUntil("the model processes to exit", () -> loop.callAndWait(core::isEmpty));
+        loop.execute(processes::close);
+        loop.close();
+    }
+}
