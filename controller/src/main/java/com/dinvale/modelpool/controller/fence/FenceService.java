@@ -1,22 +1,166 @@
 package com.dinvale.modelpool.controller.fence;
 
-import com.dinvale.modelpool.controller.LeaderContext;
-import com.dinvale.modelpool.controller.LeaderService;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.controller.*;
+import com.dinvale.modelpool.controller.admin.*;
+import com.dinvale.modelpool.core.lease.LeaseAuthority;
+import com.dinvale.modelpool.core.lease.LeaseTiming;
+import com.dinvale.modelpool.core.lease.PolicyLog;
+import java.util.*;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** The leader's side of the approval lease. The fence itself follows. */
+/** Connects a {@link LeaseAuthority} to the replicated log, the gateways' sessions and the admin API. */
 public final class FenceService implements LeaderService {
+    private static final String AUTHOR = "modelpool";
+
+    /** One entry of {@code GET /v1/gateways}. */
+    public record GatewayView(
+            String id, String linkAddress, boolean connected, long revision, boolean quotaSuspended, long silentMs) {}
+
+    /** The body of {@code GET /v1/gateways}. */
+    public record GatewayList(long revision, long fencedRevision, List<GatewayView> gateways) {}
+
     private final LeaderContext context;
+    private final Map<String, NodeSession> sessions = new HashMap<>();
+    private final LeaseAuthority authority;
 
     public FenceService(LeaderContext context) {
         this.context = context;
+        authority = new LeaseAuthority(new ContextLog(), context.getScheduler(), this::sendReply);
     }
 
-    /** Completes when the committed {@code revision} may be acknowledged. */
+    /** Completes when the committed {@code revision} may be acknowledged. The caller cancels the future to give up. */
     public CompletableFuture<Void> awaitAcknowledgement(long revision) {
-        return context.commitFencedRevision(revision);
+        CompletableFuture<Void> acknowledged = new CompletableFuture<>();
+        Scheduler.Timer handle = authority.awaitAcknowledgement(revision, () -> acknowledged.complete(null));
+        acknowledged.whenComplete((_, _) -> handle.cancel());
+        return acknowledged;
     }
 
     @Override
-    public void close() {}
+    public void registerRoutes(AdminRoutes routes) {
+        routes.addRoute("GET", "/v1/gateways", _ -> CompletableFuture.completedFuture(listGateways()));
+        routes.addRoute("DELETE", "/v1/gateways/{id}", this::removeGateway);
+    }
+
+    private GatewayList listGateways() {
+        return new GatewayList(
+                context.getPolicy().getRevision(),
+                context.getFencedRevision(),
+                authority.listGateways().stream()
+                        .map(state -> new GatewayView(
+                                state.member().getId(),
+                                state.member().getLinkAddress(),
+                                sessions.containsKey(state.member().getId()),
+                                state.appliedRevision(),
+                                state.member().getQuotaSuspended(),
+                                state.silenceNanos() / 1_000_000))
+                        .toList());
+    }
+
+    private CompletableFuture<Map<String, Long>> removeGateway(AdminRequest request) {
+        String id = request.getParameter("id");
+        LeaseAuthority.GatewayState state = authority.listGateways().stream()
+                .filter(candidate -> candidate.member().getId().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
+        if (!state.isRemovable()) {
+            throw new AdminException(
+                    409,
+                    "gateway '" + id + "' was heard " + state.silenceNanos() / 1_000_000 + " ms ago; stop it, and wait "
+                            + LeaseTiming.LEASE_NANOS / 1_000_000 + " ms for its lease to end");
+        }
+        if (!request.hasFlag("force")) {
+            throw new AdminException(
+                    409,
+                    "gateway '" + id + "' is silent, and is removed automatically if at least half of the"
+                            + " gateways are reachable; otherwise make sure that its process has stopped, and pass force");
+        }
+        return context.updatePolicy(
+                        request.author(),
+                        "gateways: forced the removal of " + id,
+                        policy -> LeaseAuthority.forceRemoval(policy, id))
+                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+    }
+
+    @Override
+    public void onSessionOpened(NodeSession session) {
+        if (session.getHello().hasGateway()) {
+            sessions.put(session.getHello().getNodeId(), session);
+        }
+    }
+
+    @Override
+    public void onMessage(NodeSession session, NodeMessage message) {
+        if (message.hasLease() && session.getHello().hasGateway()) {
+            authority.onReport(session.getHello().getNodeId(), message.getLease());
+        }
+    }
+
+    @Override
+    public void onSessionClosed(NodeSession session) {
+        sessions.remove(session.getHello().getNodeId(), session);
+    }
+
+    @Override
+    public void onPolicy(PolicySnapshot policy) {
+        authority.onPolicy();
+    }
+
+    @Override
+    public void close() {
+        authority.close();
+    }
+
+    private void sendReply(String gatewayId, LeaseReplyMessage reply) {
+        NodeSession session = sessions.get(gatewayId);
+        if (session != null) {
+            session.send(ControllerMessage.newBuilder().setLease(reply).build());
+        }
+    }
+
+    private final class ContextLog implements PolicyLog {
+        @Override
+        public long getTerm() {
+            return context.getTerm();
+        }
+
+        @Override
+        public Policy getPolicy() {
+            return context.getPolicy().getPolicy();
+        }
+
+        @Override
+        public long getLastRevokingRevision() {
+            return context.getLastRevokingRevision();
+        }
+
+        @Override
+        public long getFencedRevision() {
+            return context.getFencedRevision();
+        }
+
+        @Override
+        public void confirmLeadership(Consumer<Boolean> callback) {
+            reportOutcome(context.readLinearizable(), callback);
+        }
+
+        @Override
+        public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
+            reportOutcome(context.updatePolicy(AUTHOR, summary, change), callback);
+        }
+
+        @Override
+        public void commitFencedRevision(long revision, Consumer<Boolean> callback) {
+            reportOutcome(context.commitFencedRevision(revision), callback);
+        }
+
+        private static void reportOutcome(CompletableFuture<?> operation, Consumer<Boolean> callback) {
+            operation.whenComplete((_, failure) -> callback.accept(failure == null));
+        }
+    }
 }

@@ -3,18 +3,24 @@ package com.dinvale.modelpool.gateway.coordination;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.LeaderLink;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.*;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.security.SecureRandom;
 import java.util.List;
 
-/** Connects a gateway to the leader. Created on, and confined to, the gateway's event loop. Lease and quotas follow. */
+/** Connects a {@link GatewayCoordinator} to the leader and the other gateways. Created on, and confined to, the event loop. */
 public final class GatewayCoordination implements Coordination, MeterBinder, AutoCloseable {
+    private final Listener listener;
+    private final NodeHello hello;
+    private final GatewayMesh mesh;
+    private final GatewayCoordinator coordinator;
     private final LeaderLink leaderLink;
-    private PolicySnapshot policy = PolicySnapshot.NONE;
 
     public GatewayCoordination(
             Transport transport,
@@ -23,55 +29,46 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
             int grpcPort,
             List<Address> controllers,
             Listener listener) {
-        leaderLink = new LeaderLink(transport, controllers, new LeaderLink.Listener() {
-            @Override
-            public NodeHello createHello() {
-                return NodeHello.newBuilder()
-                        .setNodeId(settings.id())
-                        .setClusterId(policy.getPolicy().getClusterId())
-                        .setGateway(GatewaySpec.newBuilder()
-                                .setLinkAddress(
-                                        settings.getAdvertisedAddress(linkPort).toString())
-                                .setGrpcAddress(
-                                        settings.getAdvertisedAddress(grpcPort).toString())
-                                .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
-                                        .toString()))
-                        .build();
-            }
-
-            @Override
-            public long getPolicyRevision() {
-                return policy.getRevision();
-            }
-
-            @Override
-            public void onWelcome(Welcome welcome) {}
-
-            @Override
-            public void onLeaderMessage(ControllerMessage message) {
-                if (message.hasPolicyUpdate()) {
-                    policy = policy.applyUpdate(message.getPolicyUpdate());
-                    listener.onPolicy(policy);
-                } else if (message.hasWorkerDirectory()) {
-                    listener.onWorkerDirectory(message.getWorkerDirectory());
-                }
-            }
-        });
+        this.listener = listener;
+        mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
+        String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
+        hello = NodeHello.newBuilder()
+                .setNodeId(settings.id())
+                .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+                .setGateway(GatewaySpec.newBuilder()
+                        .setLinkAddress(linkAddress)
+                        .setGrpcAddress(settings.getAdvertisedAddress(grpcPort).toString())
+                        .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
+                                .toString()))
+                .build();
+        coordinator = new GatewayCoordinator(
+                settings.id(), linkAddress, hello.getIncarnation(), transport.getLoop(), new CoordinatorHost());
+        leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
 
     @Override
     public PolicySnapshot getPolicy() {
-        return policy;
+        return coordinator.getPolicy();
     }
 
     @Override
     public boolean hasLease() {
-        return policy.getRevision() > 0;
+        return coordinator.hasLease();
     }
 
     @Override
     public void acquireToken(ModelPolicy model, TokenCallback callback) {
-        callback.onTokenGranted();
+        coordinator.getQuotas().acquireToken(model.getName(), new com.dinvale.modelpool.core.quota.TokenCallback() {
+            @Override
+            public void onTokenGranted() {
+                callback.onTokenGranted();
+            }
+
+            @Override
+            public void onTokenDenied(long retryAfterNanos) {
+                callback.onTokenDenied(retryAfterNanos);
+            }
+        });
     }
 
     @Override
@@ -80,13 +77,109 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     }
 
     @Override
-    public void startDrain() {}
+    public void startDrain() {
+        coordinator.startDrain();
+    }
 
     @Override
-    public void bindTo(MeterRegistry registry) {}
+    public void bindTo(MeterRegistry registry) {
+        QuotaManager quotas = coordinator.getQuotas();
+        Gauge.builder("modelpool.gateway.lease.valid", coordinator, source -> source.hasLease() ? 1 : 0)
+                .description("1 while the gateway holds an approval lease")
+                .register(registry);
+        Gauge.builder("modelpool.gateway.leader.connected", leaderLink, source -> source.isConnected() ? 1 : 0)
+                .description("1 while the gateway has a link to the leading controller")
+                .register(registry);
+        Gauge.builder(
+                        "modelpool.gateway.policy.revision",
+                        coordinator,
+                        source -> source.getPolicy().getRevision())
+                .description("The applied policy revision")
+                .register(registry);
+        Gauge.builder("modelpool.gateway.quota.share", quotas, QuotaManager::getOwnShare)
+                .description("The fraction of every quota that belongs to this gateway")
+                .register(registry);
+        Gauge.builder("modelpool.gateway.quota.aggregated.models", quotas, QuotaManager::getAggregatedModelCount)
+                .description("Models whose whole bucket this gateway holds")
+                .register(registry);
+        FunctionCounter.builder("modelpool.gateway.quota.messages", quotas, QuotaManager::getSentEntryCount)
+                .description("Loans, token requests and replies sent to other gateways")
+                .register(registry);
+        FunctionCounter.builder("modelpool.gateway.quota.waits", quotas, QuotaManager::getWaitedRequestCount)
+                .description("Requests that waited for a token from an aggregator")
+                .register(registry);
+        FunctionCounter.builder(
+                        "modelpool.gateway.policy.relays", coordinator, GatewayCoordinator::getRelayedPolicyCount)
+                .description("Policies received from another gateway")
+                .register(registry);
+    }
 
     @Override
     public void close() {
+        coordinator.close();
         leaderLink.close();
+        mesh.close();
+    }
+
+    private void onPeerMessage(PeerMessage message) {
+        coordinator.onPeerMessage(message);
+    }
+
+    private boolean isInContact(String gatewayId) {
+        return coordinator.isInContact(gatewayId);
+    }
+
+    private final class CoordinatorHost implements GatewayCoordinator.Host {
+        @Override
+        public void sendToLeader(LeaseRequestMessage message) {
+            leaderLink.send(NodeMessage.newBuilder().setLease(message));
+        }
+
+        @Override
+        public void sendToPeer(String gatewayId, PeerMessage message) {
+            mesh.sendMessage(gatewayId, message);
+        }
+
+        @Override
+        public void onPolicy(PolicySnapshot policy) {
+            listener.onPolicy(policy);
+            mesh.setPeers(policy.getPolicy().getGatewaysList().stream()
+                    .filter(member -> !member.getId().equals(hello.getNodeId()))
+                    .toList());
+        }
+
+        @Override
+        public void onWorkerDirectory(WorkerDirectory changes) {
+            listener.onWorkerDirectory(changes);
+        }
+    }
+
+    private final class LeaderListener implements LeaderLink.Listener {
+        @Override
+        public NodeHello createHello() {
+            return hello.toBuilder()
+                    .setClusterId(getPolicy().getPolicy().getClusterId())
+                    .build();
+        }
+
+        @Override
+        public long getPolicyRevision() {
+            return getPolicy().getRevision();
+        }
+
+        @Override
+        public void onWelcome(Welcome welcome) {
+            coordinator.onLeaderConnected();
+        }
+
+        @Override
+        public void onLeaderMessage(ControllerMessage message) {
+            coordinator.onLeaderMessage(message);
+        }
+
+        @Override
+        public void onLeaderLost() {
+            coordinator.onLeaderLost();
+        }
     }
 }

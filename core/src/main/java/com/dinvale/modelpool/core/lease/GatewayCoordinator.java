@@ -1,0 +1,306 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.quota.QuotaManager;
+import java.util.*;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's side of coordination: its policy, approval lease and quotas, and the relay of the policy and the worker
+ * directory between gateways. Messages may be lost, delayed, duplicated or reordered.
+ */
+public final class GatewayCoordinator {
+    private static final long TICK_NANOS = 100_000_000;
+    private static final int RENEWAL_TICKS = 3;
+    private static final long SILENCE_NANOS = 1_000_000_000;
+    private static final long PEER_RETENTION_NANOS = 10_000_000_000L;
+    private static final long POLICY_REQUEST_INTERVAL_NANOS = 250_000_000;
+    private static final long DIRECTORY_REQUEST_INTERVAL_NANOS = 500_000_000;
+
+    /** The gateway around the coordinator. A message that cannot be sent is dropped. */
+    public interface Host {
+        void sendToLeader(LeaseRequestMessage message);
+
+        void sendToPeer(String gatewayId, PeerMessage message);
+
+        /** The policy counts as applied when this returns. */
+        void onPolicy(PolicySnapshot policy);
+
+        void onWorkerDirectory(WorkerDirectory changes);
+    }
+
+    private final GatewayMember self;
+    private final long incarnation;
+    private final Scheduler clock;
+    private final Host host;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final Set<String> memberIds = new HashSet<>();
+    private final ApprovalLease lease;
+    private final QuotaManager quotas;
+    private final WorkerAddressBook workers = new WorkerAddressBook();
+    private final Scheduler.Timer ticker;
+    private PolicySnapshot policy = PolicySnapshot.NONE;
+    private PolicySnapshot previousPolicy = PolicySnapshot.NONE;
+    private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
+    private long fencedRevision;
+    private long sequence;
+    private int tickCount;
+    private int relayRequestCount;
+    private long nextPolicyRequestNanos;
+    private long nextDirectoryRequestNanos;
+    private long relayedPolicyCount;
+    private boolean hasLeader;
+    private boolean draining;
+
+    /** {@code incarnation} is random, not 0, and new in every process. */
+    public GatewayCoordinator(String id, String linkAddress, long incarnation, Scheduler scheduler, Host host) {
+        self = GatewayMember.newBuilder().setId(id).setLinkAddress(linkAddress).build();
+        this.incarnation = incarnation;
+        this.host = host;
+        clock = new ProcessClock(scheduler);
+        lease = new ApprovalLease(self, peers);
+        quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
+        ticker = clock.scheduleRepeating(TICK_NANOS, this::onTick);
+    }
+
+    public PolicySnapshot getPolicy() {
+        return policy;
+    }
+
+    public QuotaManager getQuotas() {
+        return quotas;
+    }
+
+    /** Whether this gateway may admit a request or write a result at this instant. */
+    public boolean hasLease() {
+        long nowNanos = clock.getNanos();
+        return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
+    }
+
+    /** Returns how many policies came from another gateway instead of the leader. */
+    public long getRelayedPolicyCount() {
+        return relayedPolicyCount;
+    }
+
+    /** Whether messages have lately passed in both directions between this gateway and {@code gatewayId}. */
+    public boolean isInContact(String gatewayId) {
+        Peer peer = peers.get(gatewayId);
+        return peer != null && clock.getNanos() - peer.echoNanos < SILENCE_NANOS;
+    }
+
+    public void startDrain() {
+        draining = true;
+        quotas.startDrain();
+        reportToLeader(false);
+    }
+
+    public void close() {
+        ticker.cancel();
+    }
+
+    public void onLeaderConnected() {
+        hasLeader = true;
+        reportToLeader(true);
+    }
+
+    public void onLeaderLost() {
+        hasLeader = false;
+    }
+
+    public void onLeaderMessage(ControllerMessage message) {
+        quotas.expireShares();
+        switch (message.getBodyCase()) {
+            case POLICY_UPDATE -> applyPolicy(message.getPolicyUpdate());
+            case WORKER_DIRECTORY -> applyDirectory(message.getWorkerDirectory());
+            case LEASE -> onLeaseReply(message.getLease());
+            default -> {}
+        }
+    }
+
+    private void onLeaseReply(LeaseReplyMessage reply) {
+        raiseFencedRevision(reply.getFencedRevision());
+        if (reply.hasGrant() && reply.getGrant().getIncarnation() == incarnation) {
+            lease.onGrant(reply.getGrant());
+        }
+        if (reply.hasProbe()) {
+            lastProbe = reply.getProbe();
+            reportToLeader(false);
+        }
+    }
+
+    public void onPeerMessage(PeerMessage message) {
+        String clusterId = policy.getPolicy().getClusterId();
+        if (message.getGatewayId().equals(self.getId())
+                || (!clusterId.isEmpty()
+                        && !message.getClusterId().isEmpty()
+                        && !clusterId.equals(message.getClusterId()))) {
+            return;
+        }
+        quotas.expireShares();
+        long nowNanos = clock.getNanos();
+        long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
+        Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
+        boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();
+        // A policy is valid in whatever order it arrives.
+        if (message.hasPolicyUpdate() && applyPolicy(message.getPolicyUpdate())) {
+            relayedPolicyCount++;
+        }
+        if (!peer.acceptMessage(message, echoNanos, nowNanos)) {
+            return;
+        }
+        if (newIncarnation) {
+            quotas.onPeerRestarted(peer.id);
+        }
+        if (message.hasDirectory() && !hasLeader) {
+            applyDirectory(workers.findChanges(message.getDirectory(), message.getHasLeader()));
+        }
+        if (policy.getRevision() != 0) {
+            raiseFencedRevision(message.getFencedRevision());
+        }
+        lease.onPeerMessage(peer, echoNanos, nowNanos);
+        quotas.onPeerMessage(peer.id, message.getClockNanos(), echoNanos, message.getQuota());
+        if (newIncarnation || message.getRequestsPolicy() || message.getRequestsDirectory()) {
+            answerPeer(peer, message);
+        }
+    }
+
+    private void answerPeer(Peer peer, PeerMessage request) {
+        PeerMessage.Builder reply = PeerMessage.newBuilder();
+        if (request.getRequestsPolicy() && request.getAppliedRevision() < policy.getRevision()) {
+            boolean oneBehind = request.getAppliedRevision() == previousPolicy.getRevision();
+            reply.setPolicyUpdate(policy.createUpdate(oneBehind ? previousPolicy : PolicySnapshot.NONE));
+        }
+        if (request.getRequestsDirectory()) {
+            reply.setDirectory(workers.createSnapshot());
+        }
+        sendToPeer(peer, reply);
+    }
+
+    private boolean applyPolicy(PolicyUpdate update) {
+        PolicySnapshot next = policy.applyUpdate(update);
+        if (next.getRevision() == policy.getRevision()) {
+            return false;
+        }
+        previousPolicy = policy;
+        policy = next;
+        memberIds.clear();
+        for (GatewayMember member : next.getPolicy().getGatewaysList()) {
+            if (!member.getId().equals(self.getId())) {
+                memberIds.add(member.getId());
+                peers.computeIfAbsent(member.getId(), Peer::new);
+            }
+        }
+        quotas.onPolicy(next, lease.isConfirmedByLeader());
+        lease.onPolicy(next.getPolicy(), clock.getNanos());
+        host.onPolicy(next);
+        reportToLeader(!lease.isValid(clock.getNanos()));
+        return true;
+    }
+
+    private void applyDirectory(WorkerDirectory changes) {
+        if (changes.getAddedCount() + changes.getRemovedWorkerIdsCount() > 0) {
+            workers.applyChanges(changes);
+            host.onWorkerDirectory(changes);
+        }
+    }
+
+    private void raiseFencedRevision(long revision) {
+        if (revision > fencedRevision) {
+            fencedRevision = revision;
+            quotas.onFencedRevision(revision);
+        }
+    }
+
+    private void onTick() {
+        long nowNanos = clock.getNanos();
+        quotas.onTick();
+        lease.renewByMajority(nowNanos);
+        peers.values()
+                .removeIf(
+                        peer -> nowNanos - peer.lastHeardNanos > PEER_RETENTION_NANOS && !memberIds.contains(peer.id));
+        if (tickCount++ % RENEWAL_TICKS == 0) {
+            reportToLeader(true);
+        }
+        Peer policySource = null;
+        if (nowNanos >= nextPolicyRequestNanos) {
+            policySource = selectPeer(nowNanos, latest -> latest.getAppliedRevision() > policy.getRevision());
+            nextPolicyRequestNanos = policySource == null ? 0 : nowNanos + POLICY_REQUEST_INTERVAL_NANOS;
+        }
+        Peer directorySource = null;
+        if (!hasLeader && nowNanos >= nextDirectoryRequestNanos) {
+            directorySource = selectPeer(
+                    nowNanos,
+                    latest -> latest.getDirectoryHash() != workers.getHash() && latest.getDirectoryHash() != 0);
+            nextDirectoryRequestNanos = directorySource == null ? 0 : nowNanos + DIRECTORY_REQUEST_INTERVAL_NANOS;
+        }
+        for (Peer peer : peers.values()) {
+            sendToPeer(
+                    peer,
+                    PeerMessage.newBuilder()
+                            .setRequestsPolicy(peer.equals(policySource))
+                            .setRequestsDirectory(peer.equals(directorySource)));
+        }
+    }
+
+    /** Returns one of the peers in contact whose latest message passes {@code filter}, each in turn. */
+    private @Nullable Peer selectPeer(long nowNanos, Predicate<PeerMessage> filter) {
+        List<Peer> candidates = new ArrayList<>();
+        for (Peer peer : peers.values()) {
+            if (nowNanos - peer.echoNanos < SILENCE_NANOS && filter.test(peer.latest)) {
+                candidates.add(peer);
+            }
+        }
+        return candidates.isEmpty() ? null : candidates.get(Math.floorMod(relayRequestCount++, candidates.size()));
+    }
+
+    private void reportToLeader(boolean renew) {
+        if (!hasLeader) {
+            return;
+        }
+        long nowNanos = clock.getNanos();
+        LeaseRequestMessage.Builder report = LeaseRequestMessage.newBuilder()
+                .setIncarnation(incarnation)
+                .setLinkAddress(self.getLinkAddress())
+                .setAppliedRevision(policy.getRevision())
+                .setRenewalNanos(renew ? nowNanos : 0)
+                .setProbe(lastProbe)
+                .setDraining(draining);
+        for (Peer peer : peers.values()) {
+            if (nowNanos - peer.echoNanos > SILENCE_NANOS) {
+                report.addSilentGatewayIds(peer.id);
+            }
+        }
+        host.sendToLeader(report.build());
+    }
+
+    private void sendQuotaEntries(String gatewayId) {
+        Peer peer = peers.get(gatewayId);
+        if (peer != null) {
+            sendToPeer(peer, PeerMessage.newBuilder());
+        }
+    }
+
+    private void sendToPeer(Peer peer, PeerMessage.Builder message) {
+        long nowNanos = clock.getNanos();
+        host.sendToPeer(
+                peer.id,
+                message.setGatewayId(self.getId())
+                        .setClusterId(policy.getPolicy().getClusterId())
+                        .setIncarnation(incarnation)
+                        .setSequence(++sequence)
+                        .setClockNanos(nowNanos)
+                        .setEchoIncarnation(peer.latest.getIncarnation())
+                        .setEchoNanos(peer.latest.getClockNanos())
+                        .setAppliedRevision(policy.getRevision())
+                        .setFencedRevision(fencedRevision)
+                        .setCaughtUp(lease.isCaughtUp())
+                        .setHasLease(lease.isValid(nowNanos))
+                        .setHasLeader(hasLeader)
+                        .setDirectoryHash(workers.getHash())
+                        .setQuota(quotas.takeBatch(peer.id))
+                        .build());
+    }
+}

@@ -1,0 +1,39 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What the leader has heard from one incarnation of a gateway. */
+final class GatewayRecord {
+    private final NavigableMap<Long, Long> firstReportNanosByRevision = new TreeMap<>();
+    LeaseRequestMessage latest;
+    long lastHeardNanos;
+
+    /** The incarnation was running at this time, or started later. */
+    long probedNanos;
+
+    GatewayRecord(LeaseRequestMessage first) {
+        latest = first;
+    }
+
+    void recordReport(LeaseRequestMessage report, long nowNanos, long fencedRevision) {
+        latest = report;
+        lastHeardNanos = nowNanos;
+        if (report.getAppliedRevision() > getAppliedRevision()) {
+            firstReportNanosByRevision.headMap(fencedRevision).clear();
+            firstReportNanosByRevision.put(report.getAppliedRevision(), nowNanos);
+        }
+    }
+
+    long getAppliedRevision() {
+        return firstReportNanosByRevision.isEmpty() ? 0 : firstReportNanosByRevision.lastKey();
+    }
+
+    /** Returns a time by which the incarnation had applied {@code revision}, or {@code Long.MAX_VALUE}. */
+    long getAppliedNanos(long revision) {
+        Map.Entry<Long, Long> entry = firstReportNanosByRevision.ceilingEntry(revision);
+        return entry == null ? Long.MAX_VALUE : entry.getValue();
+    }
+}

@@ -1,0 +1,171 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import java.util.*;
+import java.util.function.BiConsumer;
+
+/** The leader's side of coordination, for one term: it renews leases, registers gateways and acknowledges changes. */
+public final class LeaseAuthority {
+    private static final long TICK_NANOS = 50_000_000;
+
+    /** A registered gateway, as the leader sees it. {@code appliedRevision} is 0 if it has not reported in this term. */
+    public record GatewayState(GatewayMember member, long appliedRevision, long silenceNanos) {
+        /** Whether an operator may declare the gateway stopped: it has been silent for longer than a lease. */
+        public boolean isRemovable() {
+            return silenceNanos > LeaseTiming.FENCE_WAIT_NANOS;
+        }
+    }
+
+    private record Acknowledgement(long revision, long fencedRevision, Runnable callback) {}
+
+    private final PolicyLog log;
+    private final Scheduler clock;
+    private final BiConsumer<String, LeaseReplyMessage> sender;
+    private final Map<String, GatewayRecord> records = new TreeMap<>();
+    private final RevocationFence fence;
+    private final GatewayRegistry registry;
+    private final List<Acknowledgement> acknowledgements = new ArrayList<>();
+    private final Scheduler.Timer ticker;
+    private Map<String, LeaseRequestMessage> renewals = new LinkedHashMap<>();
+    private boolean confirming;
+    private boolean closed;
+
+    /** {@code sender} sends a message to the gateway with the given id, or drops it. */
+    public LeaseAuthority(PolicyLog log, Scheduler scheduler, BiConsumer<String, LeaseReplyMessage> sender) {
+        this.log = log;
+        this.sender = sender;
+        clock = new ProcessClock(scheduler);
+        fence = new RevocationFence(log, clock, records, this::broadcastReply, this::onFenced);
+        registry = new GatewayRegistry(log, clock, records);
+        ticker = clock.scheduleRepeating(TICK_NANOS, () -> {
+            registry.updateGateways();
+            onPolicy();
+        });
+    }
+
+    public void close() {
+        closed = true;
+        ticker.cancel();
+    }
+
+    /** Runs {@code callback} once the committed {@code revision} may be acknowledged. Returns a handle that cancels it. */
+    public Scheduler.Timer awaitAcknowledgement(long revision, Runnable callback) {
+        Acknowledgement acknowledgement =
+                new Acknowledgement(revision, Math.min(revision, log.getLastRevokingRevision()), callback);
+        acknowledgements.add(acknowledgement);
+        fence.addTarget(acknowledgement.fencedRevision());
+        onPolicy();
+        return () -> acknowledgements.remove(acknowledgement);
+    }
+
+    /** Must be called after each committed policy change. */
+    public void onPolicy() {
+        Policy policy = log.getPolicy();
+        fence.addTarget(log.getLastRevokingRevision());
+        if (RevocationFence.isGatewayChangePending(policy, log.getFencedRevision())) {
+            fence.addTarget(policy.getPreviousGatewaysRevision() + 1);
+        }
+        fence.advanceFence(clock.getNanos());
+        completeAcknowledgements();
+    }
+
+    public void onReport(String gatewayId, LeaseRequestMessage report) {
+        GatewayRecord record = records.get(gatewayId);
+        if (record == null || record.latest.getIncarnation() != report.getIncarnation()) {
+            record = new GatewayRecord(report);
+            records.put(gatewayId, record);
+        }
+        record.recordReport(report, clock.getNanos(), log.getFencedRevision());
+        if (report.getProbe().getTerm() == log.getTerm()) {
+            record.probedNanos = Math.max(record.probedNanos, report.getProbe().getClockNanos());
+        }
+        if (report.getRenewalNanos() != 0) {
+            renewals.put(gatewayId, report);
+            renewLeases();
+        }
+        fence.advanceFence(record.probedNanos);
+        completeAcknowledgements();
+    }
+
+    /** Returns the registered gateways, and those whose removal is not fenced yet. */
+    public List<GatewayState> listGateways() {
+        Policy policy = log.getPolicy();
+        Map<String, GatewayMember> members = new TreeMap<>();
+        if (RevocationFence.isGatewayChangePending(policy, log.getFencedRevision())) {
+            policy.getPreviousGatewaysList().forEach(member -> members.put(member.getId(), member));
+        }
+        policy.getGatewaysList().forEach(member -> members.put(member.getId(), member));
+        return members.values().stream()
+                .map(member ->
+                        new GatewayState(member, getAppliedRevision(member), registry.getSilenceNanos(member.getId())))
+                .toList();
+    }
+
+    /** Removes a gateway from both sets, so that no fence waits for it. Safe only if its process has stopped. */
+    public static Policy forceRemoval(Policy policy, String gatewayId) {
+        return GatewayRegistry.forceRemoval(policy, gatewayId);
+    }
+
+    /** Answers the renewals that have arrived with one linearizable read, which starts after all of them. */
+    private void renewLeases() {
+        if (confirming || closed || renewals.isEmpty()) {
+            return;
+        }
+        confirming = true;
+        Map<String, LeaseRequestMessage> batch = renewals;
+        renewals = new LinkedHashMap<>();
+        log.confirmLeadership(confirmed -> {
+            confirming = false;
+            if (confirmed && !closed) {
+                batch.forEach((gatewayId, report) -> sendReply(
+                        gatewayId,
+                        LeaseReplyMessage.newBuilder()
+                                .setGrant(LeaseGrant.newBuilder()
+                                        .setIncarnation(report.getIncarnation())
+                                        .setRenewalNanos(report.getRenewalNanos())
+                                        .setRevision(log.getPolicy().getRevision()))));
+                renewLeases();
+            }
+        });
+    }
+
+    private void onFenced() {
+        if (!closed) {
+            broadcastReply(LeaseReplyMessage.newBuilder());
+            onPolicy();
+        }
+    }
+
+    private void completeAcknowledgements() {
+        if (!acknowledgements.isEmpty()) {
+            List<Acknowledgement> completed =
+                    acknowledgements.stream().filter(this::isComplete).toList();
+            acknowledgements.removeAll(completed);
+            completed.forEach(acknowledgement -> acknowledgement.callback().run());
+        }
+    }
+
+    private boolean isComplete(Acknowledgement acknowledgement) {
+        List<GatewayMember> members = log.getPolicy().getGatewaysList();
+        long appliedCount = members.stream()
+                .filter(member -> getAppliedRevision(member) >= acknowledgement.revision())
+                .count();
+        return log.getFencedRevision() >= acknowledgement.fencedRevision()
+                && appliedCount >= Quorums.getBlockingSize(members.size());
+    }
+
+    private long getAppliedRevision(GatewayMember member) {
+        GatewayRecord record = records.get(member.getId());
+        return record == null ? 0 : record.getAppliedRevision();
+    }
+
+    private void broadcastReply(LeaseReplyMessage.Builder reply) {
+        records.keySet().forEach(gatewayId -> sendReply(gatewayId, reply));
+    }
+
+    private void sendReply(String gatewayId, LeaseReplyMessage.Builder reply) {
+        sender.accept(
+                gatewayId, reply.setFencedRevision(log.getFencedRevision()).build());
+    }
+}

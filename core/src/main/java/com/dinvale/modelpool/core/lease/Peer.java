@@ -1,0 +1,41 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.proto.PeerMessage;
+
+/** What a gateway knows about another one. */
+final class Peer {
+    final String id;
+
+    /** The last accepted message, without its policy or directory. */
+    PeerMessage latest = PeerMessage.getDefaultInstance();
+
+    long lastHeardNanos;
+
+    /** The latest value of this gateway's clock that the peer has echoed. */
+    long echoNanos;
+
+    /** At this time or later, the peer was caught up and knew no newer revision than this gateway. */
+    long confirmedNanos;
+
+    Peer(String id) {
+        this.id = id;
+    }
+
+    /**
+     * Records {@code message} unless it is out of order. Incarnations are random, so a new one proves that it is the
+     * later one by echoing a later clock value.
+     */
+    boolean acceptMessage(PeerMessage message, long messageEchoNanos, long nowNanos) {
+        boolean inOrder = message.getIncarnation() == latest.getIncarnation()
+                ? message.getSequence() > latest.getSequence()
+                : echoNanos == 0 || messageEchoNanos > echoNanos;
+        if (inOrder) {
+            latest = message.hasPolicyUpdate() || message.hasDirectory()
+                    ? message.toBuilder().clearPolicyUpdate().clearDirectory().build()
+                    : message;
+            lastHeardNanos = nowNanos;
+            echoNanos = Math.max(echoNanos, messageEchoNanos);
+        }
+        return inOrder;
+    }
+}

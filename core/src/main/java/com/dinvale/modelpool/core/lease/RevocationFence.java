@@ -1,0 +1,105 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import java.util.*;
+import java.util.function.Consumer;
+
+/**
+ * Decides when no gateway can serve below a revision any more, and commits that as the fenced revision.
+ *
+ * <p>A revision is fenced at time p if, in each set of gateways that an unfenced older revision names, either every
+ * gateway had applied it by p, or a blocking set had applied it one lease before p. Only incarnations that answer a probe
+ * sent at p or later count, because a gateway that restarts forgets what it applied.
+ */
+final class RevocationFence {
+    private static final long PROBE_INTERVAL_NANOS = 50_000_000;
+
+    private final PolicyLog log;
+    private final Scheduler clock;
+    private final Map<String, GatewayRecord> records;
+    private final Consumer<LeaseReplyMessage.Builder> broadcast;
+    private final Runnable onFenced;
+    private final NavigableSet<Long> targetRevisions = new TreeSet<>();
+    private long provenRevision;
+    private long lastProbeNanos;
+    private boolean committing;
+
+    RevocationFence(
+            PolicyLog log,
+            Scheduler clock,
+            Map<String, GatewayRecord> records,
+            Consumer<LeaseReplyMessage.Builder> broadcast,
+            Runnable onFenced) {
+        this.log = log;
+        this.clock = clock;
+        this.records = records;
+        this.broadcast = broadcast;
+        this.onFenced = onFenced;
+    }
+
+    /** Whether gateways may still serve under {@code policy.previous_gateways}. */
+    static boolean isGatewayChangePending(Policy policy, long fencedRevision) {
+        return policy.getPreviousGatewaysRevision() != 0 && fencedRevision <= policy.getPreviousGatewaysRevision();
+    }
+
+    void addTarget(long revision) {
+        if (revision > Math.max(provenRevision, log.getFencedRevision())) {
+            targetRevisions.add(revision);
+        }
+    }
+
+    /** Checks the targets against the probe sent at {@code probeNanos}, and probes again if that could complete one. */
+    void advanceFence(long probeNanos) {
+        for (long revision : targetRevisions.descendingSet()) {
+            if (isFenced(revision, probeNanos, probeNanos)) {
+                provenRevision = revision;
+                break;
+            }
+        }
+        targetRevisions.headSet(provenRevision, true).clear();
+        long nowNanos = clock.getNanos();
+        for (long revision : targetRevisions) {
+            if (isFenced(revision, nowNanos, 0)
+                    && (nowNanos - lastProbeNanos > PROBE_INTERVAL_NANOS || !isFenced(revision, lastProbeNanos, 0))) {
+                lastProbeNanos = nowNanos;
+                broadcast.accept(LeaseReplyMessage.newBuilder()
+                        .setProbe(FenceProbe.newBuilder().setTerm(log.getTerm()).setClockNanos(nowNanos)));
+                break;
+            }
+        }
+        if (!committing && provenRevision > log.getFencedRevision()) {
+            committing = true;
+            log.commitFencedRevision(provenRevision, committed -> {
+                committing = false;
+                if (committed) {
+                    onFenced.run();
+                }
+            });
+        }
+    }
+
+    private boolean isFenced(long revision, long atNanos, long minProbedNanos) {
+        Policy policy = log.getPolicy();
+        boolean pending = isGatewayChangePending(policy, log.getFencedRevision());
+        boolean precededByCurrentSet = !pending || revision > policy.getPreviousGatewaysRevision() + 1;
+        return (!pending || isSetFenced(policy.getPreviousGatewaysList(), revision, atNanos, minProbedNanos))
+                && (!precededByCurrentSet || isSetFenced(policy.getGatewaysList(), revision, atNanos, minProbedNanos));
+    }
+
+    private boolean isSetFenced(List<GatewayMember> members, long revision, long atNanos, long minProbedNanos) {
+        int appliedCount = 0;
+        int waitedCount = 0;
+        for (GatewayMember member : members) {
+            GatewayRecord record = records.get(member.getId());
+            if (record != null && record.probedNanos >= minProbedNanos) {
+                long appliedNanos = record.getAppliedNanos(revision);
+                // The process at the registered address may be paused rather than gone, so its lease must run out.
+                boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
+                appliedCount += sameAddress && appliedNanos <= atNanos ? 1 : 0;
+                waitedCount += appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
+            }
+        }
+        return appliedCount == members.size() || waitedCount >= Quorums.getBlockingSize(members.size());
+    }
+}

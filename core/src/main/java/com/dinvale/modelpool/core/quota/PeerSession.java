@@ -1,0 +1,38 @@
+package com.dinvale.modelpool.core.quota;
+
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A period of two-way contact with one incarnation of another gateway. Loans in both directions end with it. */
+final class PeerSession {
+    final String gatewayId;
+    final long sessionId;
+    final List<QuotaEntry> outbox = new ArrayList<>();
+    long lastHeardNanos;
+
+    /** The peer's clock in the message that arrived at {@link #lastHeardNanos}. */
+    long peerClockNanos;
+
+    long peerSessionId;
+
+    /** Until this time, shares that the peer has lent to this gateway may be used. */
+    long loanExpiryNanos;
+
+    /** The fraction of a quota that a loan from the peer is worth now. */
+    double share;
+
+    boolean canAggregate;
+
+    /** The peer has restarted or the session has timed out; no more messages pass. */
+    boolean detached;
+
+    PeerSession(String gatewayId, long sessionId) {
+        this.gatewayId = gatewayId;
+        this.sessionId = sessionId;
+    }
+
+    boolean isInContact(long nowNanos) {
+        return !detached && nowNanos - lastHeardNanos < QuotaTiming.CONTACT_NANOS;
+    }
+}

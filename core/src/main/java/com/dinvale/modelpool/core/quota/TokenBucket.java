@@ -1,0 +1,55 @@
+package com.dinvale.modelpool.core.quota;
+
+/** A token bucket whose limits can change. It starts empty, and debt can make its balance negative. */
+final class TokenBucket {
+    private static final long MAX_WAIT_NANOS = 3_600_000_000_000L;
+
+    /** Shares such as 1/3 do not add up to exactly 1 in floating point. */
+    private static final double EPSILON = 1e-9;
+
+    private double ratePerNano;
+    private double capacity;
+    private double tokens;
+    private long updatedNanos;
+
+    /** Lower limits apply from the previous update, because they may have been due since then; higher ones from now. */
+    void setLimits(double ratePerSecond, double newCapacity, long nowNanos) {
+        ratePerNano = Math.min(ratePerNano, ratePerSecond / 1e9);
+        capacity = Math.min(capacity, Math.max(0, newCapacity));
+        refillTokens(nowNanos);
+        ratePerNano = ratePerSecond / 1e9;
+        capacity = Math.max(0, newCapacity);
+    }
+
+    double getCapacity() {
+        return capacity;
+    }
+
+    double getTokens(long nowNanos) {
+        refillTokens(nowNanos);
+        return tokens;
+    }
+
+    /** Takes up to {@code count} whole tokens, and returns how many it took. */
+    int takeTokens(int count, long nowNanos) {
+        int takenCount = Math.clamp((long) (getTokens(nowNanos) + EPSILON), 0, Math.max(0, count));
+        tokens -= takenCount;
+        return takenCount;
+    }
+
+    /** Adds {@code amount}, which may be negative, up to the capacity. */
+    void addTokens(double amount, long nowNanos) {
+        tokens = Math.min(capacity, getTokens(nowNanos) + amount);
+    }
+
+    /** Returns the time until the bucket has a whole token at its present rate. */
+    long getEmptyNanos(long nowNanos) {
+        double missing = 1 - EPSILON - getTokens(nowNanos);
+        return missing <= 0 ? 0 : (long) Math.min(MAX_WAIT_NANOS, Math.ceil(missing / ratePerNano));
+    }
+
+    private void refillTokens(long nowNanos) {
+        tokens = Math.min(capacity, tokens + (nowNanos - updatedNanos) * ratePerNano);
+        updatedNanos = nowNanos;
+    }
+}
