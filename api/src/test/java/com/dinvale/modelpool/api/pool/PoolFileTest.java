@@ -1,0 +1,127 @@
+package com.dinvale.modelpool.api.pool;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PoolFileTest {
+    private static final String FIRST_DIGEST = "sha256:" + "9f".repeat(32);
+    private static final String SECOND_DIGEST = "sha256:" + "4a".repeat(32);
+    static final String SAMPLE = """
+            revision: 7
+            models:
+              - name: receipt-triage
+                priority: critical  # a comment
+                runtime: onnx
+                approved_digests: [%s, %s]
+                active_digest: %2$s
+                memory: 512MiB
+                deadline: 180ms
+                fallback: manual-review
+                quota: {rate: 3600, burst: 900}
+                reserve: {slots: 159.5, replicas: 160}
+                standby_replicas: 3
+                max_replicas: 400
+              - name: small
+                approved_digests: [%1$s]
+                quota: {rate: 0.5}
+            """.formatted(FIRST_DIGEST, SECOND_DIGEST);
+
+    @Test
+    void readsEveryField() {
+        PoolFile pool = PoolFile.parseYaml(SAMPLE);
+        assertThat(pool.revision()).hasValue(7);
+        assertThat(pool.models().getFirst().toBuilder().clearApproved().build())
+                .isEqualTo(ModelPolicy.newBuilder().setName("receipt-triage").setPriority(Priority.CRITICAL).setRuntime("onnx").setActiveDigest(SECOND_DIGEST)
+                        .setMemoryBytes(512 << 20).setDeadlineNanos(180_000_000).setFallback("manual-review").setQuotaRate(3600).setQuotaBurst(900)
+                        .setReserveSlots(159.5).setReserveReplicas(160).setStandbyReplicas(3).setMaxReplicas(400).build());
+        assertThat(ModelSchema.listDigests(pool.models().getFirst())).containsExactly(FIRST_DIGEST, SECOND_DIGEST);
+    }
+
+    @Test
+    void fillsInDefaults() {
+        assertThat(PoolFile.parseYaml(SAMPLE).models().getLast().toBuilder().clearApproved().build())
+                .isEqualTo(ModelPolicy.newBuilder().setName("small").setRuntime("synthetic").setActiveDigest(FIRST_DIGEST).setMemoryDerived(true)
+                        .setDeadlineNanos(10_000_000_000L).setQuotaRate(0.5).setQuotaBurst(10).setBurstDerived(true).build());
+        ModelPolicy model = PoolFile.parseYaml(SAMPLE.replace(", burst: 900", "").replace(", replicas: 160", "")).models().getFirst();
+        assertThat(model.getQuotaBurst()).isEqualTo(900);
+        assertThat(model.getReserveReplicas()).isEqualTo(160);
+    }
+
+    @Test
+    void readsFilesAsPeopleSaveThem() {
+        PoolFile expected = PoolFile.parseYaml(SAMPLE);
+        assertThat(PoolFile.parseYaml("\uFEFF---\r\n" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(expected);
+        assertThat(PoolFile.parseYaml(SAMPLE.getBytes(UTF_16))).isEqualTo(expected);
+        assertThat(PoolFile.parseYaml(SAMPLE.replace("priority: critical", "Priority: CRITICAL").replace(FIRST_DIGEST, FIRST_DIGEST.toUpperCase(Locale.ROOT)))).isEqualTo(expected);
+        assertThat(PoolFile.parseJson(("\uFEFF" + expected.formatJson().replace(",", ",\r\n\t")).getBytes(UTF_8))).isEqualTo(expected);
+    }
+
+    @Test
+    void resolvesAnchorsAndMergeKeys() {
+        List<ModelPolicy> models = PoolFile.parseYaml("""
+                models:
+                  - &base {name: a, approved_digests: [], fallback: &queue manual, quota: {rate: 3}}
+                  - {<<: *base, name: b, fallback: *queue}
+                """).models();
+        assertThat(models.getLast()).isEqualTo(models.getFirst().toBuilder().setName("b").build());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            deadline:         | dedline:              | models[receipt-triage] has the unknown key 'dedline'; the keys are name, priority
+            burst: 900        | burst: 0              | models[receipt-triage].quota.burst is 0; expected a number from 1 to 1000000000
+            rate: 0.5         | rate: -1              | models[small].quota.rate is -1; expected a number from 0
+            rate: 0.5         | rate: .nan            | models[small].quota.rate is NaN
+            rate: 0.5         | rate: 1,000           | models[small].quota has the unknown key 0
+            rate: 0.5         | burst: 5              | models[small].quota.rate is required
+            180ms             | 180                   | models[receipt-triage].deadline: duration '180' is not a number with a unit
+            180ms             | 2h                    | deadline is '2h'; expected 1ms to 1h
+            deadline: 180ms   | ""                    | deadline is required for priority critical
+            512MiB            | 512M                  | memory: size '512M'
+            replicas: 160     | replicas: 1.5         | reserve.replicas is 1.5; expected a whole number from 1
+            max_replicas: 400 | max_replicas: 100     | max_replicas is 100; expected at least reserve.replicas, which is 160
+            name: small       | name: receipt-triage  | models[1].name is 'receipt-triage', which an earlier model has
+            name: small       | name: a/b             | models[1].name is 'a/b'; expected 1 to 128 letters
+            name: small       | name: 007             | models[1].name is 7; expected a string
+            priority: critical| priority: high        | priority is 'high'; expected one of critical, standard, bulk
+            active_digest:    | fallback:             | duplicate key fallback
+            active_digest:    | Fallback:             | duplicate key 'fallback'
+            active_digest:    | "#"                   | active_digest is required with 2 approved digests
+            [sha256:9f        | [sha256:              | models[receipt-triage].approved_digests: digest 'sha256:9f
+            manual-review     | prüfung               | fallback is 'prüfung'; expected 1 to 256 printable ASCII
+            revision: 7       | revision: [7          | invalid YAML
+            """)
+    void errorsNameTheFieldTheValueAndTheLimit(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> PoolFile.parseYaml(SAMPLE.replace(original, replacement))).isInstanceOf(InvalidInputException.class).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void refusesDocumentsThatAreNoPool() {
+        for (String text : List.of("", "{}", "[]", "null", "{\"models\": null}", "{\"models\": []} {}", "{\"models\": [], \"models\": []}", "[".repeat(100_000), "models: &a [*a]", "models: []\n---\nmodels: []")) {
+            assertThatThrownBy(() -> PoolFile.parseYaml(text)).isInstanceOf(InvalidInputException.class);
+            assertThatThrownBy(() -> PoolFile.parseJson(text.getBytes(UTF_8))).isInstanceOf(InvalidInputException.class);
+        }
+    }
+
+    @Test
+    void diffListsEachChange() {
+        String edited = SAMPLE.replace(FIRST_DIGEST + ", ", "").replace("burst: 900", "burst: 90").replace("max_replicas: 400", "").replace("small", "tiny");
+        assertThat(PoolDiff.describeChanges(PoolFile.parseYaml(SAMPLE).models(), PoolFile.parseYaml(edited).models())).containsExactly(
+                "~ receipt-triage: revoke " + FIRST_DIGEST,
+                "~ receipt-triage: quota.burst 900 -> 90",
+                "~ receipt-triage: max_replicas 400 -> (unset)",
+                "+ tiny: add model, approve [" + FIRST_DIGEST + "]",
+                "- small: remove model, revoke [" + FIRST_DIGEST + "]");
+    }
+}
