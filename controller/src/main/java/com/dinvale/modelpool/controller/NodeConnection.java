@@ -19,7 +19,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     /** Leaves room for the period of {@link #maintainSession} within {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
     private static final long HEARTBEAT_NANOS = 350_000_000;
 
-    private static final long RESEND_NANOS = 1_000_000_000;
+    
 
     private final Scheduler scheduler;
     private final Consumer<NodeConnection> helloHandler;
@@ -29,7 +29,9 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private NodeHello hello = NodeHello.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
-    private long policySentNanos;
+    /** The revision of the last difference that skipped revisions; it does not fit a node that got one of those. */
+private long gapEndRevision;
+
     private long lastMessageNanos;
     private long lastSendNanos;
     private int silentTickCount;
@@ -50,7 +52,11 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     public void onMessage(NodeMessage message, ByteBuf payload) {
         lastMessageNanos = scheduler.getNanos();
         silentTickCount = 0;
-        policyRevision = message.getPolicyRevision();
+        if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision) {
+// A gateway has relayed that revision. The next tick sends the difference from it.
+sentRevision = 0;
+}
+policyRevision = message.getPolicyRevision();
         if (registry != null) {
             registry.deliverMessage(this, message);
             return;
@@ -97,19 +103,13 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
             link.sendFrame(publisher.getUpdateFrame(baseRevision));
             sentRevision = publisher.getPolicy().getRevision();
-            policySentNanos = scheduler.getNanos();
-        }
-    }
+            gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
+} }
 
     /** Sends what is due, and returns for how many calls the node has been silent. */
     int maintainSession(PolicyPublisher publisher) {
-        if (link != null && link.getPendingBytes() > 0) {
-            policySentNanos = scheduler.getNanos();
-        } else if (policyRevision < sentRevision && lastMessageNanos - policySentNanos > RESEND_NANOS) {
-            // A gateway has relayed a revision in between, so the difference did not fit.
-            sentRevision = 0;
-            sendPolicy(publisher);
-        } else if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
+        sendPolicy(publisher);
+if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
             send(ControllerMessage.getDefaultInstance());
         }
         return ++silentTickCount;

@@ -21,10 +21,14 @@ abstract class AdminCommand implements Runnable {
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
-    abstract void runCommand(AdminClient client);
+    /** Runs before the client is created. */
+void prepareCommand() {}
+
+abstract void runCommand(AdminClient client);
 
     @Override
     public final void run() {
+prepareCommand();
         try (AdminClient client = cluster.createAdminClient()) {
             runCommand(client);
         }

@@ -1,0 +1,204 @@
+package com.dinvale.modelpool.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import com.dinvale.modelpool.transport.link.LinkProtocol;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One controller in this process, and workers that only follow the policy over real sockets. */
+class NodeSessionsTest {
+    private static final int WORKER_COUNT = Integer.getInteger("modelpool.workers", 4000);
+    private static final int MODEL_COUNT = Integer.getInteger("modelpool.models", 100);
+    private static final String HOST = "127.0.0.1";
+
+    private final List<NodeLoop> loops = IntStream.range(0, 4).mapToObj(index -> new NodeLoop("workers-" + index)).toList();
+    private final HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    private ControllerNode controller;
+    private int httpPort;
+    private int linkPort;
+    private int dialCount;
+/** The revision that a gateway gives each worker right after its hello. */
+private volatile long relayedRevision;
+
+
+    @BeforeEach
+    void startController(@TempDir Path directory) throws Exception {
+        int raftPort;
+        try (ServerSocket first = reservePort(); ServerSocket second = reservePort(); ServerSocket third = reservePort()) {
+            httpPort = first.getLocalPort();
+            linkPort = second.getLocalPort();
+            raftPort = third.getLocalPort();
+        }
+        SecretFiles.writeSecret(directory.resolve("token"), "secret");
+        controller = new ControllerNode(new ControllerSettings(new NodeSettings("only", directory.resolve("data"), HOST, HOST, httpPort, Security.LOOPBACK), linkPort, raftPort,
+                Map.of("only", new Address(HOST, raftPort)), directory.resolve("token"),
+                digest -> Optional.of(ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(1 << 20).build())));
+        sendRequest("POST", "/v1/bootstrap", "");
+        applyPool(1);
+    }
+
+    private static ServerSocket reservePort() throws IOException {
+        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    }
+
+    @AfterEach
+    void stopController() {
+        controller.drainAndStop();
+        loops.forEach(NodeLoop::close);
+        http.close();
+    }
+
+    @Test
+    void thousandsOfWorkersGetOneSnapshotAndThenDifferences() throws Exception {
+        long revision = applyPool(1);
+        long startNanos = System.nanoTime();
+        List<Worker> workers = new ArrayList<>();
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            workers.add(new Worker("worker-" + index, 1, "", 0));
+        }
+        waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == revision));
+        System.out.println("snapshot on " + WORKER_COUNT + " new sessions after " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+
+        for (int rate = 2; rate <= 4; rate++) {
+            startNanos = System.nanoTime();
+            long nextRevision = applyPool(rate);
+            waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == nextRevision));
+            System.out.println("difference on " + WORKER_COUNT + " sessions after " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+        }
+        assertThat(workers).allMatch(worker -> worker.snapshotCount == 1 && worker.lastModelCount == 1 && !worker.closed);
+        waitUntil(() -> workers.stream().allMatch(worker -> worker.heartbeatCount > 0));
+    }
+
+    @Test
+    void differenceThatDoesNotFitIsSentAgain() throws Exception {
+        long firstRevision = applyPool(1);
+relayedRevision = applyPool(2);
+long lastRevision = applyPool(3);
+Worker worker = new Worker("worker", 1, "", firstRevision);
+waitUntil(() -> worker.revision == lastRevision);
+assertThat(worker.snapshotCount).isZero();
+    }
+
+    @Test
+    void refusesNodesOfAnotherClusterOrALaterEpoch() throws Exception {
+        Worker foreign = new Worker("foreign", 1, "other", 1);
+        Worker ahead = new Worker("ahead", 1, "", 3L << 40);
+        waitUntil(() -> foreign.closed && ahead.closed);
+        assertThat(foreign.refusal).contains("belongs to cluster other");
+        assertThat(foreign.snapshotCount).isZero();
+        assertThat(ahead.refusal).contains("--epoch 4");
+    }
+
+    @Test
+    void newSessionOfTheSameProcessReplacesTheOldOne() throws Exception {
+        Worker first = new Worker("worker", 1, "", 0);
+        waitUntil(() -> first.revision > 0);
+        Worker second = new Worker("worker", 1, "", 0);
+        waitUntil(() -> second.revision > 0 && first.closed);
+        assertThat(second.closed).isFalse();
+    }
+
+    /** Gives the first model {@code rate}, and returns the revision. */
+    private long applyPool(int rate) throws Exception {
+        String models = IntStream.range(0, MODEL_COUNT)
+                .mapToObj(index -> "{\"name\":\"model-%d\",\"approved_digests\":[\"sha256:%064x\"],\"quota\":{\"rate\":%d}}".formatted(index, index, index == 0 ? rate : 1))
+                .collect(Collectors.joining(","));
+        return JsonMapper.shared().readTree(sendRequest("PUT", "/v1/pool", "{\"models\":[" + models + "]}")).path("revision").asLong();
+    }
+
+    private String sendRequest(String method, String path, String body) throws Exception {
+        HttpResponse<String> response = http.send(HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path)).version(HttpClient.Version.HTTP_1_1)
+                .header("Authorization", "Bearer secret").method(method, HttpRequest.BodyPublishers.ofString(body)).build(), HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return response.body();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - startNanos).as("nanoseconds waited").isLessThan(90_000_000_000L);
+            Thread.sleep(5);
+        }
+    }
+
+    /** Follows revisions by the rule of {@link PolicySnapshot#applyUpdate}, without keeping the policy. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the worker's loop writes the counters.
+    private final class Worker implements LinkListener<ControllerMessage, NodeMessage> {
+        private final NodeLoop loop = loops.get(dialCount++ % loops.size());
+        private final NodeHello hello;
+        private volatile long revision;
+        private volatile int snapshotCount;
+        private volatile int lastModelCount;
+        private volatile int heartbeatCount;
+        
+        private volatile boolean closed;
+        private volatile String refusal = "";
+
+        Worker(String id, long incarnation, String clusterId, long revision) {
+            this.revision = revision;
+            hello = NodeHello.newBuilder().setNodeId(id).setIncarnation(incarnation).setClusterId(clusterId).setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1")).build();
+            LinkProtocol.createControl().dial(new Transport(loop, Security.LOOPBACK), new Address(HOST, linkPort), this);
+        }
+
+        @Override
+        public void onOpened(Link<NodeMessage> link) {
+            link.send(NodeMessage.newBuilder().setHello(hello).setPolicyRevision(revision).build());
+            revision = Math.max(revision, relayedRevision);
+loop.scheduleRepeating(250_000_000, () -> link.send(NodeMessage.newBuilder().setPolicyRevision(revision).build()));
+        }
+
+        @Override
+        public void onMessage(ControllerMessage message, ByteBuf payload) {
+            PolicyUpdate update = message.getPolicyUpdate();
+            if (message.hasPolicyUpdate() && (update.getBaseRevision() == 0 || update.getBaseRevision() == revision)) {
+                snapshotCount += update.getBaseRevision() == 0 ? 1 : 0;
+                lastModelCount = update.getPolicy().getModelsCount();
+                revision = update.getPolicy().getRevision();
+            } else if (message.hasRedirect()) {
+                refusal = message.getRedirect().getErrorMessage();
+            } else if (message.getBodyCase() == ControllerMessage.BodyCase.BODY_NOT_SET) {
+                heartbeatCount++;
+            }
+        }
+
+        @Override
+        public void onClosed(String cause) {
+            closed = true;
+        }
+    }
+}
