@@ -19,8 +19,6 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     /** Leaves room for the period of {@link #maintainSession} within {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
     private static final long HEARTBEAT_NANOS = 350_000_000;
 
-    
-
     private final Scheduler scheduler;
     private final Consumer<NodeConnection> helloHandler;
     private @Nullable Link<ControllerMessage> link;
@@ -30,7 +28,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private long policyRevision;
     private long sentRevision;
     /** The revision of the last difference that skipped revisions; it does not fit a node that got one of those. */
-private long gapEndRevision;
+    private long gapEndRevision;
 
     private long lastMessageNanos;
     private long lastSendNanos;
@@ -53,10 +51,10 @@ private long gapEndRevision;
         lastMessageNanos = scheduler.getNanos();
         silentTickCount = 0;
         if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision) {
-// A gateway has relayed that revision. The next tick sends the difference from it.
-sentRevision = 0;
-}
-policyRevision = message.getPolicyRevision();
+            // A gateway has relayed that revision. The next tick sends the difference from it.
+            sentRevision = 0;
+        }
+        policyRevision = message.getPolicyRevision();
         if (registry != null) {
             registry.deliverMessage(this, message);
             return;
@@ -104,12 +102,13 @@ policyRevision = message.getPolicyRevision();
             link.sendFrame(publisher.getUpdateFrame(baseRevision));
             sentRevision = publisher.getPolicy().getRevision();
             gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
-} }
+        }
+    }
 
     /** Sends what is due, and returns for how many calls the node has been silent. */
     int maintainSession(PolicyPublisher publisher) {
         sendPolicy(publisher);
-if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
+        if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
             send(ControllerMessage.getDefaultInstance());
         }
         return ++silentTickCount;

@@ -46,28 +46,39 @@ class NodeSessionsTest {
     private static final int MODEL_COUNT = Integer.getInteger("modelpool.models", 100);
     private static final String HOST = "127.0.0.1";
 
-    private final List<NodeLoop> loops = IntStream.range(0, 4).mapToObj(index -> new NodeLoop("workers-" + index)).toList();
-    private final HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+    private final List<NodeLoop> loops = IntStream.range(0, 4)
+            .mapToObj(index -> new NodeLoop("workers-" + index))
+            .toList();
+    private final HttpClient http =
+            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     private ControllerNode controller;
     private int httpPort;
     private int linkPort;
     private int dialCount;
-/** The revision that a gateway gives each worker right after its hello. */
-private volatile long relayedRevision;
-
+    /** The revision that a gateway gives each worker right after its hello. */
+    private volatile long relayedRevision;
 
     @BeforeEach
     void startController(@TempDir Path directory) throws Exception {
         int raftPort;
-        try (ServerSocket first = reservePort(); ServerSocket second = reservePort(); ServerSocket third = reservePort()) {
+        try (ServerSocket first = reservePort();
+                ServerSocket second = reservePort();
+                ServerSocket third = reservePort()) {
             httpPort = first.getLocalPort();
             linkPort = second.getLocalPort();
             raftPort = third.getLocalPort();
         }
         SecretFiles.writeSecret(directory.resolve("token"), "secret");
-        controller = new ControllerNode(new ControllerSettings(new NodeSettings("only", directory.resolve("data"), HOST, HOST, httpPort, Security.LOOPBACK), linkPort, raftPort,
-                Map.of("only", new Address(HOST, raftPort)), directory.resolve("token"),
-                digest -> Optional.of(ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(1 << 20).build())));
+        controller = new ControllerNode(new ControllerSettings(
+                new NodeSettings("only", directory.resolve("data"), HOST, HOST, httpPort, Security.LOOPBACK),
+                linkPort,
+                raftPort,
+                Map.of("only", new Address(HOST, raftPort)),
+                directory.resolve("token"),
+                digest -> Optional.of(ApprovedArtifact.newBuilder()
+                        .setDigest(digest)
+                        .setSizeBytes(1 << 20)
+                        .build())));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }
@@ -92,26 +103,29 @@ private volatile long relayedRevision;
             workers.add(new Worker("worker-" + index, 1, "", 0));
         }
         waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == revision));
-        System.out.println("snapshot on " + WORKER_COUNT + " new sessions after " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+        System.out.println("snapshot on " + WORKER_COUNT + " new sessions after "
+                + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
 
         for (int rate = 2; rate <= 4; rate++) {
             startNanos = System.nanoTime();
             long nextRevision = applyPool(rate);
             waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == nextRevision));
-            System.out.println("difference on " + WORKER_COUNT + " sessions after " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+            System.out.println("difference on " + WORKER_COUNT + " sessions after "
+                    + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
         }
-        assertThat(workers).allMatch(worker -> worker.snapshotCount == 1 && worker.lastModelCount == 1 && !worker.closed);
+        assertThat(workers)
+                .allMatch(worker -> worker.snapshotCount == 1 && worker.lastModelCount == 1 && !worker.closed);
         waitUntil(() -> workers.stream().allMatch(worker -> worker.heartbeatCount > 0));
     }
 
     @Test
     void differenceThatDoesNotFitIsSentAgain() throws Exception {
         long firstRevision = applyPool(1);
-relayedRevision = applyPool(2);
-long lastRevision = applyPool(3);
-Worker worker = new Worker("worker", 1, "", firstRevision);
-waitUntil(() -> worker.revision == lastRevision);
-assertThat(worker.snapshotCount).isZero();
+        relayedRevision = applyPool(2);
+        long lastRevision = applyPool(3);
+        Worker worker = new Worker("worker", 1, "", firstRevision);
+        waitUntil(() -> worker.revision == lastRevision);
+        assertThat(worker.snapshotCount).isZero();
     }
 
     @Test
@@ -136,14 +150,24 @@ assertThat(worker.snapshotCount).isZero();
     /** Gives the first model {@code rate}, and returns the revision. */
     private long applyPool(int rate) throws Exception {
         String models = IntStream.range(0, MODEL_COUNT)
-                .mapToObj(index -> "{\"name\":\"model-%d\",\"approved_digests\":[\"sha256:%064x\"],\"quota\":{\"rate\":%d}}".formatted(index, index, index == 0 ? rate : 1))
+                .mapToObj(index ->
+                        "{\"name\":\"model-%d\",\"approved_digests\":[\"sha256:%064x\"],\"quota\":{\"rate\":%d}}"
+                                .formatted(index, index, index == 0 ? rate : 1))
                 .collect(Collectors.joining(","));
-        return JsonMapper.shared().readTree(sendRequest("PUT", "/v1/pool", "{\"models\":[" + models + "]}")).path("revision").asLong();
+        return JsonMapper.shared()
+                .readTree(sendRequest("PUT", "/v1/pool", "{\"models\":[" + models + "]}"))
+                .path("revision")
+                .asLong();
     }
 
     private String sendRequest(String method, String path, String body) throws Exception {
-        HttpResponse<String> response = http.send(HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path)).version(HttpClient.Version.HTTP_1_1)
-                .header("Authorization", "Bearer secret").method(method, HttpRequest.BodyPublishers.ofString(body)).build(), HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response = http.send(
+                HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path))
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .header("Authorization", "Bearer secret")
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
         return response.body();
     }
@@ -165,21 +189,33 @@ assertThat(worker.snapshotCount).isZero();
         private volatile int snapshotCount;
         private volatile int lastModelCount;
         private volatile int heartbeatCount;
-        
+
         private volatile boolean closed;
         private volatile String refusal = "";
 
         Worker(String id, long incarnation, String clusterId, long revision) {
             this.revision = revision;
-            hello = NodeHello.newBuilder().setNodeId(id).setIncarnation(incarnation).setClusterId(clusterId).setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1")).build();
-            LinkProtocol.createControl().dial(new Transport(loop, Security.LOOPBACK), new Address(HOST, linkPort), this);
+            hello = NodeHello.newBuilder()
+                    .setNodeId(id)
+                    .setIncarnation(incarnation)
+                    .setClusterId(clusterId)
+                    .setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
+                    .build();
+            LinkProtocol.createControl()
+                    .dial(new Transport(loop, Security.LOOPBACK), new Address(HOST, linkPort), this);
         }
 
         @Override
         public void onOpened(Link<NodeMessage> link) {
-            link.send(NodeMessage.newBuilder().setHello(hello).setPolicyRevision(revision).build());
+            link.send(NodeMessage.newBuilder()
+                    .setHello(hello)
+                    .setPolicyRevision(revision)
+                    .build());
             revision = Math.max(revision, relayedRevision);
-loop.scheduleRepeating(250_000_000, () -> link.send(NodeMessage.newBuilder().setPolicyRevision(revision).build()));
+            loop.scheduleRepeating(
+                    250_000_000,
+                    () -> link.send(
+                            NodeMessage.newBuilder().setPolicyRevision(revision).build()));
         }
 
         @Override

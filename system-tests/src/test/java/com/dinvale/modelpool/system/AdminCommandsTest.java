@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.system;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.SecretFiles;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +45,8 @@ class AdminCommandsTest {
 
     @BeforeEach
     void resetPool() {
-        cluster.applyPool("models: [{name: triage, approved_digests: ['" + oldDigest + "'], quota: {rate: 1000}, reserve: {slots: 1, replicas: 1}}]");
+        cluster.applyPool("models: [{name: triage, approved_digests: ['" + oldDigest
+                + "'], quota: {rate: 1000}, reserve: {slots: 1, replicas: 1}}]");
     }
 
     private static JsonNode getModel() {
@@ -59,7 +60,8 @@ class AdminCommandsTest {
 
     private CommandResult applyText(String text, String... options) throws IOException {
         Path file = Files.writeString(directory.resolve("pool.yaml"), text);
-        return cluster.runCommand(Stream.concat(Stream.of("apply", "-f", file.toString()), Stream.of(options)).toArray(String[]::new));
+        return cluster.runCommand(Stream.concat(Stream.of("apply", "-f", file.toString()), Stream.of(options))
+                .toArray(String[]::new));
     }
 
     @Test
@@ -69,7 +71,10 @@ class AdminCommandsTest {
 
         String edited = pool.replace("rate: 1000", "rate: 12.5");
         assertThat(applyText(edited, "--dry-run").requireSuccess()).contains("Dry run");
-        assertThat(cluster.runCommand("diff", "-f", directory.resolve("pool.yaml").toString()).requireSuccess()).isEqualTo("~ triage: quota.rate 1000 -> 12.5\n");
+        assertThat(cluster.runCommand(
+                                "diff", "-f", directory.resolve("pool.yaml").toString())
+                        .requireSuccess())
+                .isEqualTo("~ triage: quota.rate 1000 -> 12.5\n");
         assertThat(applyText(edited).requireSuccess()).contains("Acknowledged");
         assertFailure(applyText(pool), 1, "HTTP 412");
         assertFailure(applyText("models: []"), 1, "triage", "prune");
@@ -83,15 +88,23 @@ class AdminCommandsTest {
         JsonNode before = client.getJson("/v1/pool");
         String absentDigest = "sha256:" + "0".repeat(64);
         assertThat(client.sendRequest("PUT", "/v1/pool", before.toString().replace(oldDigest, absentDigest)))
-                .matches(reply -> reply.status() == 409 && reply.body().contains(absentDigest + ", which is not in the store"));
-        assertThat(client.sendRequest("PUT", "/v1/pool?prune&dryrun", "{\"models\":[]}").status()).isEqualTo(400);
-        assertThat(client.sendRequest("PUT", "/v1/pool?prune", "{\"models\":[]} trailing").status()).isEqualTo(400);
+                .matches(reply ->
+                        reply.status() == 409 && reply.body().contains(absentDigest + ", which is not in the store"));
+        assertThat(client.sendRequest("PUT", "/v1/pool?prune&dryrun", "{\"models\":[]}")
+                        .status())
+                .isEqualTo(400);
+        assertThat(client.sendRequest("PUT", "/v1/pool?prune", "{\"models\":[]} trailing")
+                        .status())
+                .isEqualTo(400);
         assertThat(client.sendRequest("PUT", "/v1/pool?prune", "").status()).isEqualTo(400);
         assertThat(client.sendRequest("DELETE", "/v1/pool", null).status()).isEqualTo(405);
         assertThat(client.sendRequest("GET", "/v1/unknown", null).status()).isEqualTo(404);
         for (String authorization : List.of("", "Bearer", "Bearer wrong")) {
-            assertThat(cluster.sendHttp(cluster.createRequest("controller-0", "/v1/pool?prune").header("Authorization", authorization)
-                    .PUT(HttpRequest.BodyPublishers.ofString("{\"models\":[]}"))).statusCode()).isEqualTo(401);
+            assertThat(cluster.sendHttp(cluster.createRequest("controller-0", "/v1/pool?prune")
+                                    .header("Authorization", authorization)
+                                    .PUT(HttpRequest.BodyPublishers.ofString("{\"models\":[]}")))
+                            .statusCode())
+                    .isEqualTo(401);
         }
         assertThat(client.getJson("/v1/pool")).isEqualTo(before);
     }
@@ -99,15 +112,21 @@ class AdminCommandsTest {
     @Test
     void tooManyReplicasAreRefusedWhileTheExistingOneServes() {
         waitForResult(oldDigest);
-        CompletableFuture<CommandResult> change = CompletableFuture.supplyAsync(() -> cluster.runCommand("set", "reserve", "triage", "--replicas", "3"));
+        CompletableFuture<CommandResult> change =
+                CompletableFuture.supplyAsync(() -> cluster.runCommand("set", "reserve", "triage", "--replicas", "3"));
         while (!change.isDone()) {
-            assertThat(cluster.sendInference("gateway-0", "triage", "x").body()).contains(cluster.computeExpectedOutput(oldDigest, "x"));
+            assertThat(cluster.sendInference("gateway-0", "triage", "x").body())
+                    .contains(cluster.computeExpectedOutput(oldDigest, "x"));
         }
         assertFailure(change.join(), 1, "models[triage].reserve.replicas is 3; the limit is 2");
     }
 
     private static void waitForResult(String digest) {
-        TestCluster.waitUntil("a result from " + digest, () -> cluster.sendInference("gateway-0", "triage", "x").body().contains(cluster.computeExpectedOutput(digest, "x")));
+        TestCluster.waitUntil(
+                "a result from " + digest,
+                () -> cluster.sendInference("gateway-0", "triage", "x")
+                        .body()
+                        .contains(cluster.computeExpectedOutput(digest, "x")));
     }
 
     @Test
@@ -117,28 +136,38 @@ class AdminCommandsTest {
         cluster.runCommand("approve", "triage", newDigest).requireSuccess();
         assertThat(getModel().path("active_digest").asString()).isEqualTo(oldDigest);
         cluster.runCommand("rollout", "start", "triage", newDigest).requireSuccess();
-        assertThat(cluster.runCommand("rollout", "status", "triage", "--wait").requireSuccess()).contains("complete", newDigest);
+        assertThat(cluster.runCommand("rollout", "status", "triage", "--wait").requireSuccess())
+                .contains("complete", newDigest);
         waitForResult(newDigest);
         cluster.runCommand("rollout", "undo", "triage").requireSuccess();
         waitForResult(oldDigest);
 
         cluster.runCommand("revoke", oldDigest).requireSuccess();
-        assertThat(cluster.sendInference("gateway-0", "triage", "x").body()).doesNotContain(cluster.computeExpectedOutput(oldDigest, "x"));
+        assertThat(cluster.sendInference("gateway-0", "triage", "x").body())
+                .doesNotContain(cluster.computeExpectedOutput(oldDigest, "x"));
         assertThat(getModel().path("active_digest").asString()).isEqualTo(newDigest);
-        assertThat(cluster.runCommand("revoke", "triage", oldDigest).requireSuccess()).startsWith("No changes");
+        assertThat(cluster.runCommand("revoke", "triage", oldDigest).requireSuccess())
+                .startsWith("No changes");
         assertFailure(cluster.runCommand("revoke", "sha256:" + "1".repeat(64)), 2, "neither approved nor revoked");
         assertFailure(cluster.runCommand("approve", "triage", oldDigest), 1, "reapprove");
-        assertThat(cluster.runCommand("history").requireSuccess()).contains("admin  rollout undo triage", "~ triage: revoke " + oldDigest);
+        assertThat(cluster.runCommand("history").requireSuccess())
+                .contains("admin  rollout undo triage", "~ triage: revoke " + oldDigest);
     }
 
     @Test
     void concurrentEditsAreAllKept() {
-        cluster.applyPool("models: " + IntStream.range(0, 4).mapToObj(index -> "{name: m" + index + ", approved_digests: [], quota: {rate: 0}}").toList());
+        cluster.applyPool("models: "
+                + IntStream.range(0, 4)
+                        .mapToObj(index -> "{name: m" + index + ", approved_digests: [], quota: {rate: 0}}")
+                        .toList());
         IntStream.range(0, 4)
-                .mapToObj(index -> CompletableFuture.supplyAsync(() -> cluster.runCommand("set", "quota", "m" + index, "--rate", "1" + index), Thread::startVirtualThread))
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> cluster.runCommand("set", "quota", "m" + index, "--rate", "1" + index),
+                        Thread::startVirtualThread))
                 .toList()
                 .forEach(result -> result.join().requireSuccess());
-        assertThat(cluster.getAdminClient().getJson("/v1/pool").findValuesAsString("rate")).containsExactly("10", "11", "12", "13");
+        assertThat(cluster.getAdminClient().getJson("/v1/pool").findValuesAsString("rate"))
+                .containsExactly("10", "11", "12", "13");
     }
 
     @Test
@@ -150,27 +179,54 @@ class AdminCommandsTest {
             assertFailure(cluster.runCommand("approve", "triage", pushedDigest), 1, "nothing has changed", "store");
             cluster.runCommand("set", "reserve", "triage", "--slots", "0.5").requireSuccess();
             cluster.runCommand("revoke", "triage", oldDigest).requireSuccess();
-            assertThat(cluster.sendInference("gateway-0", "triage", "x").headers().firstValue("modelpool-reason")).contains("NO_CAPACITY");
+            assertThat(cluster.sendInference("gateway-0", "triage", "x")
+                            .headers()
+                            .firstValue("modelpool-reason"))
+                    .contains("NO_CAPACITY");
         } finally {
             fixture.startNodes(ids);
             ids.forEach(cluster.getCluster()::waitUntilReady);
-            TestCluster.waitUntil("both workers", () -> cluster.getStatus().path("workers").valueStream().filter(worker -> worker.path("live").asBoolean()).count() == 2);
+            TestCluster.waitUntil(
+                    "both workers",
+                    () -> cluster.getStatus()
+                                    .path("workers")
+                                    .valueStream()
+                                    .filter(worker -> worker.path("live").asBoolean())
+                                    .count()
+                            == 2);
         }
     }
 
     @Test
     void namedTokensHaveRolesAndOnlyHashesAreStored() throws IOException {
         Path file = directory.resolve("ada.token");
-        cluster.runCommand("tokens", "create", "ada", "--role", "change", "-o", file.toString()).requireSuccess();
-        String viewToken = cluster.runCommand("tokens", "create", "dashboard").requireSuccess().strip();
-        String key = cluster.runCommand("keys", "create", "billing", "--models", "triage", "--token-file", file.toString()).requireSuccess().strip();
-        try (AdminClient viewer = new AdminClient(cluster.getCluster().getManifest().getControllerAddresses(), viewToken, null)) {
-            assertThat(viewer.getJson("/v1/history?limit=1").at("/history/0/author").asString()).isEqualTo("ada");
-            assertThat(viewer.getJson("/v1/keys").toString()).isEqualTo("{\"keys\":[{\"name\":\"billing\",\"models\":[\"triage\"]}]}");
-            assertThat(viewer.sendRequest("DELETE", "/v1/keys/billing", null).status()).isEqualTo(403);
-            assertFailure(cluster.runCommand("snapshot", "restore", "--force", "--token-file", file.toString()), 1, "HTTP 403");
+        cluster.runCommand("tokens", "create", "ada", "--role", "change", "-o", file.toString())
+                .requireSuccess();
+        String viewToken = cluster.runCommand("tokens", "create", "dashboard")
+                .requireSuccess()
+                .strip();
+        String key = cluster.runCommand(
+                        "keys", "create", "billing", "--models", "triage", "--token-file", file.toString())
+                .requireSuccess()
+                .strip();
+        try (AdminClient viewer =
+                new AdminClient(cluster.getCluster().getManifest().getControllerAddresses(), viewToken, null)) {
+            assertThat(viewer.getJson("/v1/history?limit=1")
+                            .at("/history/0/author")
+                            .asString())
+                    .isEqualTo("ada");
+            assertThat(viewer.getJson("/v1/keys").toString())
+                    .isEqualTo("{\"keys\":[{\"name\":\"billing\",\"models\":[\"triage\"]}]}");
+            assertThat(viewer.sendRequest("DELETE", "/v1/keys/billing", null).status())
+                    .isEqualTo(403);
+            assertFailure(
+                    cluster.runCommand("snapshot", "restore", "--force", "--token-file", file.toString()),
+                    1,
+                    "HTTP 403");
             cluster.runCommand("tokens", "revoke", "dashboard").requireSuccess();
-            assertThat(viewer.sendRequest("GET", "/v1/pool", null)).extracting(AdminReply::status).isEqualTo(401);
+            assertThat(viewer.sendRequest("GET", "/v1/pool", null))
+                    .extracting(AdminReply::status)
+                    .isEqualTo(401);
         }
         cluster.runCommand("keys", "revoke", "billing").requireSuccess();
         assertThat(cluster.runCommand("tokens", "list").requireSuccess()).isEqualTo("NAME  ROLE\nada   change\n");
@@ -178,7 +234,9 @@ class AdminCommandsTest {
             String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
             assertThat(List.of(key, viewToken, SecretFiles.readToken(file))).noneMatch(content::contains);
         }
-        assertThat(cluster.readMetric("controller-0", "modelpool_controller_admin_requests_total{status=\"403\"}")).isEqualTo(2);
-        assertThat(cluster.readMetric("controller-0", "modelpool_controller_commit_seconds_count")).isPositive();
+        assertThat(cluster.readMetric("controller-0", "modelpool_controller_admin_requests_total{status=\"403\"}"))
+                .isEqualTo(2);
+        assertThat(cluster.readMetric("controller-0", "modelpool_controller_commit_seconds_count"))
+                .isPositive();
     }
 }

@@ -72,17 +72,24 @@ class AdminLinearizabilityTest {
                 fixture.cluster.getCluster().setPartitioned(List.of(leader), true);
                 waitForWrites();
                 fixture.cluster.getCluster().setPartitioned(List.of(leader), false);
-                long revision = fixture.readPool(fixture.getOtherIds(leader).getFirst()).path("revision").asLong();
-                TestCluster.waitUntil(leader + " to catch up", () -> fixture.describeMember(leader).path("revision").asLong() >= revision);
+                long revision = fixture.readPool(fixture.getOtherIds(leader).getFirst())
+                        .path("revision")
+                        .asLong();
+                TestCluster.waitUntil(
+                        leader + " to catch up",
+                        () -> fixture.describeMember(leader).path("revision").asLong() >= revision);
             }
         });
     }
 
     private void checkHistory(ClusterSpec spec, Faults faults) throws IOException {
         try (ControllerFixture fixture = new ControllerFixture(directory.resolve("cluster"), spec)) {
-            history.add(new Operation(Outcome.WRITTEN, System.nanoTime(), Long.MAX_VALUE, 0, fixture.writeValue(0), NONE));
+            history.add(
+                    new Operation(Outcome.WRITTEN, System.nanoTime(), Long.MAX_VALUE, 0, fixture.writeValue(0), NONE));
             List<CompletableFuture<Void>> clients = IntStream.range(0, 2 * spec.controllers())
-                    .mapToObj(index -> CompletableFuture.runAsync(() -> runClient(fixture, fixture.getIds().get(index / 2), new Random(index)), Thread::startVirtualThread))
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> runClient(fixture, fixture.getIds().get(index / 2), new Random(index)),
+                            Thread::startVirtualThread))
                     .toList();
             try {
                 for (int round = 0; round < ROUND_COUNT; round++) {
@@ -115,8 +122,15 @@ class AdminLinearizabilityTest {
             long startNanos = System.nanoTime();
             AdminReply reply;
             try {
-                reply = fixture.getClient(id).sendRequest(read ? "GET" : "PUT", "/v1/pool", read ? null : ControllerFixture.formatPool(value),
-                        expectedRevision == NONE ? Map.of() : Map.of("If-Match", Long.toString(expectedRevision)), Duration.ofSeconds(15));
+                reply = fixture.getClient(id)
+                        .sendRequest(
+                                read ? "GET" : "PUT",
+                                "/v1/pool",
+                                read ? null : ControllerFixture.formatPool(value),
+                                expectedRevision == NONE
+                                        ? Map.of()
+                                        : Map.of("If-Match", Long.toString(expectedRevision)),
+                                Duration.ofSeconds(15));
             } catch (OperationFailedException e) {
                 reply = new AdminReply(503, "");
             }
@@ -125,9 +139,21 @@ class AdminLinearizabilityTest {
             if (reply.status() == 200) {
                 knownRevision = reply.parseJson().path("revision").asLong();
                 acknowledgedCount.addAndGet(read ? 0 : 1);
-                history.add(new Operation(read ? Outcome.READ : Outcome.WRITTEN, startNanos, endNanos, read ? ControllerFixture.parseValue(reply.parseJson()) : value, knownRevision, expectedRevision));
+                history.add(new Operation(
+                        read ? Outcome.READ : Outcome.WRITTEN,
+                        startNanos,
+                        endNanos,
+                        read ? ControllerFixture.parseValue(reply.parseJson()) : value,
+                        knownRevision,
+                        expectedRevision));
             } else if (!read) {
-                history.add(new Operation(reply.status() == 412 ? Outcome.REFUSED : Outcome.UNKNOWN, startNanos, endNanos, value, NONE, expectedRevision));
+                history.add(new Operation(
+                        reply.status() == 412 ? Outcome.REFUSED : Outcome.UNKNOWN,
+                        startNanos,
+                        endNanos,
+                        value,
+                        NONE,
+                        expectedRevision));
             }
         }
     }
@@ -136,13 +162,19 @@ class AdminLinearizabilityTest {
     void checkerFindsEachKindOfViolation() {
         Operation first = new Operation(Outcome.WRITTEN, 0, 1, 10, 1, NONE);
         Operation second = new Operation(Outcome.WRITTEN, 2, 5, 20, 2, 1);
-        assertThat(RegisterHistory.findViolations(List.of(first, second, new Operation(Outcome.READ, 3, 4, 10, 1, NONE)))).isEmpty();
+        assertThat(RegisterHistory.findViolations(
+                        List.of(first, second, new Operation(Outcome.READ, 3, 4, 10, 1, NONE))))
+                .isEmpty();
         Map.of(
                         new Operation(Outcome.READ, 6, 7, 10, 1, NONE), "is older than",
                         new Operation(Outcome.WRITTEN, 6, 7, 30, 2, NONE), "do not correspond",
                         new Operation(Outcome.READ, 6, 7, 40, 3, NONE), "no write explains",
                         new Operation(Outcome.WRITTEN, 6, 7, 30, 3, 1), "If-Match was ignored",
                         new Operation(Outcome.REFUSED, 6, 7, 30, NONE, 2), "no newer write explains")
-                .forEach((operation, expected) -> assertThat(RegisterHistory.findViolations(List.of(first, second, operation))).singleElement().asString().contains(expected));
+                .forEach((operation, expected) -> assertThat(
+                                RegisterHistory.findViolations(List.of(first, second, operation)))
+                        .singleElement()
+                        .asString()
+                        .contains(expected));
     }
 }

@@ -19,35 +19,53 @@ class ControllerEpochTest {
 
     @Test
     void emptyDisksNeverProduceAnEmptyPolicyAndABackupRestoresIt() throws IOException {
-        try (ControllerFixture fixture = new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {
             TestCluster cluster = fixture.cluster;
             String digest = cluster.pushModel("pinned", 1, 0);
-            String pool = "models: [{name: pinned, approved_digests: ['" + digest + "'], quota: {rate: %d}, reserve: {slots: 1, replicas: 1}}]";
+            String pool = "models: [{name: pinned, approved_digests: ['" + digest
+                    + "'], quota: {rate: %d}, reserve: {slots: 1, replicas: 1}}]";
             cluster.applyPool(pool.formatted(100));
             cluster.waitForReplicas("pinned", 1);
             Path backup = directory.resolve("backup.json");
             cluster.runCommand("snapshot", "save", backup.toString()).requireSuccess();
             long lastRevision = cluster.applyPool(pool.formatted(200));
-            assertThat(cluster.getAdminClient().sendRequest("POST", "/v1/bootstrap", null).status()).isEqualTo(409);
+            assertThat(cluster.getAdminClient()
+                            .sendRequest("POST", "/v1/bootstrap", null)
+                            .status())
+                    .isEqualTo(409);
 
             fixture.killNodes(fixture.getIds());
             fixture.getIds().forEach(id -> cluster.getProcesses().startNode(id, true));
             fixture.getIds().forEach(id -> fixture.waitForCause(id, "modelpool bootstrap"));
-            assertThat(cluster.getAdminClient().sendRequest("GET", "/v1/pool", null).status()).isEqualTo(503);
+            assertThat(cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .status())
+                    .isEqualTo(503);
 
             // Even a mistaken bootstrap does not reach the nodes, which belong to another cluster id.
             cluster.runCommand("bootstrap").requireSuccess();
-            TestCluster.waitUntil("the worker to be refused", () -> cluster.getProcesses().readLogTail("worker-0").contains("belongs to cluster"));
-            assertThat(cluster.sendInference("gateway-0", "pinned", "x").body()).contains(cluster.computeExpectedOutput(digest, "x"));
+            TestCluster.waitUntil(
+                    "the worker to be refused",
+                    () -> cluster.getProcesses().readLogTail("worker-0").contains("belongs to cluster"));
+            assertThat(cluster.sendInference("gateway-0", "pinned", "x").body())
+                    .contains(cluster.computeExpectedOutput(digest, "x"));
 
-            Path corrupt = Files.writeString(directory.resolve("corrupt.json"), Files.readString(backup).replace("\"state\" : \"C", "\"state\" : \"D"));
-            assertThat(cluster.runCommand("snapshot", "restore", "--force", corrupt.toString()).errors()).contains("checksum");
-            cluster.runCommand("snapshot", "restore", "--force", backup.toString()).requireSuccess();
+            Path corrupt = Files.writeString(
+                    directory.resolve("corrupt.json"),
+                    Files.readString(backup).replace("\"state\" : \"C", "\"state\" : \"D"));
+            assertThat(cluster.runCommand("snapshot", "restore", "--force", corrupt.toString())
+                            .errors())
+                    .contains("checksum");
+            cluster.runCommand("snapshot", "restore", "--force", backup.toString())
+                    .requireSuccess();
 
             fixture.assertValueEverywhere(100);
             long revision = cluster.applyPool(pool.formatted(300));
             assertThat(revision).isGreaterThan(lastRevision);
-            TestCluster.waitUntil("the worker to apply the new epoch", () -> cluster.getStatus().at("/workers/0/revision").asLong(0) >= revision);
+            TestCluster.waitUntil(
+                    "the worker to apply the new epoch",
+                    () -> cluster.getStatus().at("/workers/0/revision").asLong(0) >= revision);
             assertThat(cluster.findReadyWorkers("pinned")).containsExactly("worker-0");
             cluster.runCommand("snapshot", "restore", backup.toString()).requireSuccess();
             fixture.assertValueEverywhere(100);
@@ -56,7 +74,8 @@ class ControllerEpochTest {
 
     @Test
     void lostMajorityNeedsTheOverrideAndMembersCanThenChange() {
-        try (ControllerFixture fixture = new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {
             TestCluster cluster = fixture.cluster;
             fixture.writeValue(7);
             String survivor = fixture.findLeader();
@@ -72,9 +91,13 @@ class ControllerEpochTest {
             assertThat(ControllerFixture.parseValue(fixture.readPool(emptied))).isEqualTo(7);
             fixture.writeValue(8);
 
-            assertThat(cluster.runCommand("members", "add", late + "=" + lateAddress).errors()).contains("do not answer");
+            assertThat(cluster.runCommand("members", "add", late + "=" + lateAddress)
+                            .errors())
+                    .contains("do not answer");
             fixture.startNodes(List.of(late));
-            TestCluster.waitUntil(late + " to report that it is no member", () -> cluster.getProcesses().readLogTail(late).contains("is not one of the members"));
+            TestCluster.waitUntil(
+                    late + " to report that it is no member",
+                    () -> cluster.getProcesses().readLogTail(late).contains("is not one of the members"));
             cluster.runCommand("members", "add", late + "=" + lateAddress).requireSuccess();
             fixture.assertValueEverywhere(8);
 
@@ -89,18 +112,38 @@ class ControllerEpochTest {
         ClusterNode old = cluster.getProcesses().getNode(oldId);
         fixture.killNodes(List.of(oldId));
         long revision = fixture.writeValue(9);
-        List<String> command = old.command().stream().map(argument -> argument.replace(oldId, "spare")).toList();
-        ClusterNode spare = new ClusterNode("spare", old.role(), 0, command, old.dataDir().replace(oldId, "spare"), null, null, old.http(), directory.resolve("spare.log").toString());
+        List<String> command = old.command().stream()
+                .map(argument -> argument.replace(oldId, "spare"))
+                .toList();
+        ClusterNode spare = new ClusterNode(
+                "spare",
+                old.role(),
+                0,
+                command,
+                old.dataDir().replace(oldId, "spare"),
+                null,
+                null,
+                old.http(),
+                directory.resolve("spare.log").toString());
         try (NodeProcesses processes = new NodeProcesses(List.of(spare))) {
             processes.startNode("spare", true);
             try {
-                TestCluster.waitUntil("the spare to wait", () -> processes.readLogTail("spare").contains("is not one of the members"));
-                cluster.runCommand("members", "replace", oldId, "spare=" + raftAddress).requireSuccess();
-                TestCluster.waitUntil("the spare to be ready", () -> cluster.getAdminClient().probeReadiness(old.parseHttpAddress()).join() == 200);
+                TestCluster.waitUntil(
+                        "the spare to wait",
+                        () -> processes.readLogTail("spare").contains("is not one of the members"));
+                cluster.runCommand("members", "replace", oldId, "spare=" + raftAddress)
+                        .requireSuccess();
+                TestCluster.waitUntil(
+                        "the spare to be ready",
+                        () -> cluster.getAdminClient()
+                                        .probeReadiness(old.parseHttpAddress())
+                                        .join()
+                                == 200);
 
                 fixture.getOtherIds(oldId).forEach(cluster.getCluster()::waitUntilReady);
                 fixture.killNodes(fixture.getOtherIds(oldId).subList(0, 1));
-                assertThat(ControllerFixture.parseValue(fixture.readPool(oldId))).isEqualTo(9);
+                assertThat(ControllerFixture.parseValue(fixture.readPool(oldId)))
+                        .isEqualTo(9);
                 assertThat(fixture.writeValue(10)).isGreaterThan(revision);
             } finally {
                 processes.stopNodes();

@@ -49,7 +49,9 @@ final class ControllerFixture implements AutoCloseable {
     }
 
     List<String> getIds() {
-        return cluster.getNodes(NodeRole.CONTROLLER).stream().map(ClusterNode::id).toList();
+        return cluster.getNodes(NodeRole.CONTROLLER).stream()
+                .map(ClusterNode::id)
+                .toList();
     }
 
     List<String> getOtherIds(String id) {
@@ -59,12 +61,19 @@ final class ControllerFixture implements AutoCloseable {
     /** Returns a client that calls only the controller {@code id}. */
     AdminClient getClient(String id) {
         ClusterManifest manifest = cluster.getCluster().getManifest();
-        return clients.computeIfAbsent(id, _ -> new AdminClient(List.of(cluster.getProcesses().getNode(id).parseHttpAddress()), manifest.readAdminToken(), manifest.findAuthorityFile()));
+        return clients.computeIfAbsent(
+                id,
+                _ -> new AdminClient(
+                        List.of(cluster.getProcesses().getNode(id).parseHttpAddress()),
+                        manifest.readAdminToken(),
+                        manifest.findAuthorityFile()));
     }
 
     /** Returns the acknowledged revision. */
     long writeValue(long value) {
-        return retryRequest(() -> cluster.getAdminClient().sendRequest("PUT", "/v1/pool?prune", formatPool(value))).path("revision").asLong();
+        return retryRequest(() -> cluster.getAdminClient().sendRequest("PUT", "/v1/pool?prune", formatPool(value)))
+                .path("revision")
+                .asLong();
     }
 
     JsonNode readPool(String id) {
@@ -79,19 +88,26 @@ final class ControllerFixture implements AutoCloseable {
     }
 
     String findLeader() {
-        return retryRequest(() -> cluster.getAdminClient().sendRequest("GET", "/v1/status", null)).path("leader").asString();
+        return retryRequest(() -> cluster.getAdminClient().sendRequest("GET", "/v1/status", null))
+                .path("leader")
+                .asString();
     }
 
     /** Returns the entry of {@code id} in its own list of members. */
     JsonNode describeMember(String id) {
-        return getClient(id).getJson("/v1/members").path("members").valueStream()
+        return getClient(id)
+                .getJson("/v1/members")
+                .path("members")
+                .valueStream()
                 .filter(member -> member.path("id").asString().equals(id))
                 .findAny()
                 .orElseThrow(() -> new OperationFailedException(id + " is not a member"));
     }
 
     void waitForCause(String id, String expectedText) {
-        TestCluster.waitUntil(id + " to wait because of: " + expectedText, () -> describeMember(id).path("cause").asString().contains(expectedText));
+        TestCluster.waitUntil(
+                id + " to wait because of: " + expectedText,
+                () -> describeMember(id).path("cause").asString().contains(expectedText));
     }
 
     void killNodes(List<String> ids) {
@@ -125,7 +141,9 @@ final class ControllerFixture implements AutoCloseable {
 
     List<Path> findFiles(String id, String namePrefix) throws IOException {
         try (Stream<Path> paths = Files.walk(getDataDirectory(id))) {
-            return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix)).sorted().toList();
+            return paths.filter(path -> path.getFileName().toString().startsWith(namePrefix))
+                    .sorted()
+                    .toList();
         }
     }
 

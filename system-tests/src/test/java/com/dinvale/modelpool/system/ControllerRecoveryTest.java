@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.system;
 
-import com.dinvale.modelpool.api.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
@@ -50,10 +50,13 @@ class ControllerRecoveryTest {
         Address address = fixture.cluster.getProcesses().getNode(leader).parseHttpAddress();
         try (Socket socket = new Socket(address.host(), address.port())) {
             // The request waits in the socket, and is the first thing that the old leader sees.
-            socket.getOutputStream().write(("GET /v1/pool HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer "
-                    + fixture.cluster.getCluster().getManifest().readAdminToken() + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write(("GET /v1/pool HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer "
+                                    + fixture.cluster.getCluster().getManifest().readAdminToken() + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
             fixture.cluster.getProcesses().resumeNode(leader);
-            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).containsAnyOf("HTTP/1.1 503", "\"rate\":" + lastValue + "}");
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .containsAnyOf("HTTP/1.1 503", "\"rate\":" + lastValue + "}");
         }
         fixture.assertValueEverywhere(lastValue);
     }
@@ -96,7 +99,9 @@ class ControllerRecoveryTest {
             writeNextValue();
         }
         fixture.cluster.restartNode(leader, false);
-        TestCluster.waitUntil(leader + " to catch up", () -> fixture.describeMember(leader).path("revision").asLong() >= firstRevision + 300);
+        TestCluster.waitUntil(
+                leader + " to catch up",
+                () -> fixture.describeMember(leader).path("revision").asLong() >= firstRevision + 300);
 
         for (String id : fixture.getIds()) {
             fixture.killNodes(List.of(id));
@@ -108,7 +113,12 @@ class ControllerRecoveryTest {
             assertThat(fixture.findFiles(id, "snapshot.")).isNotEmpty();
             assertThat(fixture.findFiles(id, "log_0-")).isEmpty();
         }
-        assertThat(fixture.cluster.getAdminClient().getJson("/v1/history").path("history").valueStream().map(entry -> entry.path("revision").asLong()))
+        assertThat(fixture.cluster
+                        .getAdminClient()
+                        .getJson("/v1/history")
+                        .path("history")
+                        .valueStream()
+                        .map(entry -> entry.path("revision").asLong()))
                 .contains(1L, firstRevision, firstRevision + 300);
     }
 
@@ -116,7 +126,9 @@ class ControllerRecoveryTest {
     void tornWritesAndADamagedLogLoseNothing() throws IOException {
         fixture.killNodes(List.of(fixture.findLeader()));
         writeNextValue();
-        List<String> stopped = fixture.getIds().stream().filter(id -> !fixture.cluster.getProcesses().isRunning(id)).toList();
+        List<String> stopped = fixture.getIds().stream()
+                .filter(id -> !fixture.cluster.getProcesses().isRunning(id))
+                .toList();
         fixture.cluster.restartNode(stopped.getFirst(), false);
         writeNextValue();
         fixture.killNodes(fixture.getIds());
@@ -144,9 +156,9 @@ class ControllerRecoveryTest {
 
     /** Writes the start of an entry of 100 bytes after the last one; the rest of a preallocated segment is zeros. */
     private static void appendTornEntry(Path segment) throws IOException {
-        
+
         try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
-            
+
             file.seek(findEndOfEntries(Files.readAllBytes(segment)));
             file.write(new byte[] {100, 8, 1, 16, 7});
         }
@@ -169,8 +181,10 @@ class ControllerRecoveryTest {
     void warmSetSurvivesTheLossOfAllControllersAndAWorkerRightAfterItsAcknowledgement() {
         TestCluster cluster = fixture.cluster;
         String digest = cluster.pushModel("pinned", 1, 0);
-        TestCluster.waitUntil("a live worker", () -> cluster.getStatus().at("/workers/0/live").asBoolean(false));
-        long revision = cluster.applyPool("models: [{name: pinned, approved_digests: ['" + digest + "'], quota: {rate: 100}, reserve: {slots: 1, replicas: 1}}]");
+        TestCluster.waitUntil(
+                "a live worker", () -> cluster.getStatus().at("/workers/0/live").asBoolean(false));
+        long revision = cluster.applyPool("models: [{name: pinned, approved_digests: ['" + digest
+                + "'], quota: {rate: 100}, reserve: {slots: 1, replicas: 1}}]");
         fixture.killNodes(fixture.getIds());
         fixture.killNodes(List.of("worker-0"));
 
@@ -180,7 +194,11 @@ class ControllerRecoveryTest {
         assertThat(cluster.findReadyWorkers("pinned")).isEmpty();
         fixture.startNodes(List.of("worker-0"));
         cluster.waitForReplicas("pinned", 1);
-        TestCluster.waitUntil("a result", () -> cluster.sendInference("gateway-0", "pinned", "x").body().contains(cluster.computeExpectedOutput(digest, "x")));
+        TestCluster.waitUntil(
+                "a result",
+                () -> cluster.sendInference("gateway-0", "pinned", "x")
+                        .body()
+                        .contains(cluster.computeExpectedOutput(digest, "x")));
         writeNextValue();
         fixture.assertValueEverywhere(lastValue);
     }

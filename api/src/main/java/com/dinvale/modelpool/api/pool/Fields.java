@@ -15,6 +15,8 @@ final class Fields {
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
+    private static final Pattern DECIMAL = Pattern.compile("\\d{1,18}(\\.\\d{1,18})?");
+
     private final String path;
     private final Map<String, @Nullable Object> values = new HashMap<>();
 
@@ -85,7 +87,7 @@ final class Fields {
     }
 
     double getNumber(String key, long minimum, long maximum) {
-        if (getValue(key) instanceof Number number
+        if (convertNumber(getValue(key)) instanceof Number number
                 && number.doubleValue() >= minimum
                 && number.doubleValue() <= (double) maximum) {
             // Adding zero turns -0.0 into 0.0.
@@ -95,13 +97,18 @@ final class Fields {
     }
 
     long getWholeNumber(String key, long minimum, long maximum) {
-        if (getValue(key) instanceof Number number
+        if (convertNumber(getValue(key)) instanceof Number number
                 && number.doubleValue() == (double) number.longValue()
                 && number.longValue() >= minimum
                 && number.longValue() <= maximum) {
             return number.longValue();
         }
         throw createError(key, "a whole number from " + minimum + " to " + maximum);
+    }
+
+    /** Templates often quote numbers. */
+    private static Object convertNumber(Object value) {
+        return value instanceof String text && DECIMAL.matcher(text).matches() ? new BigDecimal(text) : value;
     }
 
     /** Converts the text of a scalar, and adds its path to the error of {@code parser}. */

@@ -154,12 +154,9 @@ public final class ModelSchema {
     }
 
     private static void parseReplicaLimits(Fields fields, ModelPolicy.Builder model) {
-        if (fields.hasKey("standby_replicas")) {
-            if (!(fields.getValue("standby_replicas") instanceof String text)) {
-                model.setStandbyReplicas((int) fields.getWholeNumber("standby_replicas", 0, MAX_COUNT));
-            } else if (!text.equalsIgnoreCase("auto")) {
-                throw fields.createError("standby_replicas", "auto or a whole number");
-            }
+        if (fields.hasKey("standby_replicas")
+                && !(fields.getValue("standby_replicas") instanceof String text && text.equalsIgnoreCase("auto"))) {
+            model.setStandbyReplicas((int) fields.getWholeNumber("standby_replicas", 0, MAX_COUNT));
         }
         if (fields.hasKey("max_replicas")) {
             model.setMaxReplicas((int) fields.getWholeNumber("max_replicas", 0, MAX_COUNT));

@@ -42,18 +42,43 @@ class PoolFileTest {
         PoolFile pool = PoolFile.parseYaml(SAMPLE);
         assertThat(pool.revision()).hasValue(7);
         assertThat(pool.models().getFirst().toBuilder().clearApproved().build())
-                .isEqualTo(ModelPolicy.newBuilder().setName("receipt-triage").setPriority(Priority.CRITICAL).setRuntime("onnx").setActiveDigest(SECOND_DIGEST)
-                        .setMemoryBytes(512 << 20).setDeadlineNanos(180_000_000).setFallback("manual-review").setQuotaRate(3600).setQuotaBurst(900)
-                        .setReserveSlots(159.5).setReserveReplicas(160).setStandbyReplicas(3).setMaxReplicas(400).build());
+                .isEqualTo(ModelPolicy.newBuilder()
+                        .setName("receipt-triage")
+                        .setPriority(Priority.CRITICAL)
+                        .setRuntime("onnx")
+                        .setActiveDigest(SECOND_DIGEST)
+                        .setMemoryBytes(512 << 20)
+                        .setDeadlineNanos(180_000_000)
+                        .setFallback("manual-review")
+                        .setQuotaRate(3600)
+                        .setQuotaBurst(900)
+                        .setReserveSlots(159.5)
+                        .setReserveReplicas(160)
+                        .setStandbyReplicas(3)
+                        .setMaxReplicas(400)
+                        .build());
         assertThat(ModelSchema.listDigests(pool.models().getFirst())).containsExactly(FIRST_DIGEST, SECOND_DIGEST);
     }
 
     @Test
     void fillsInDefaults() {
-        assertThat(PoolFile.parseYaml(SAMPLE).models().getLast().toBuilder().clearApproved().build())
-                .isEqualTo(ModelPolicy.newBuilder().setName("small").setRuntime("synthetic").setActiveDigest(FIRST_DIGEST).setMemoryDerived(true)
-                        .setDeadlineNanos(10_000_000_000L).setQuotaRate(0.5).setQuotaBurst(10).setBurstDerived(true).build());
-        ModelPolicy model = PoolFile.parseYaml(SAMPLE.replace(", burst: 900", "").replace(", replicas: 160", "")).models().getFirst();
+        assertThat(PoolFile.parseYaml(SAMPLE).models().getLast().toBuilder()
+                        .clearApproved()
+                        .build())
+                .isEqualTo(ModelPolicy.newBuilder()
+                        .setName("small")
+                        .setRuntime("synthetic")
+                        .setActiveDigest(FIRST_DIGEST)
+                        .setMemoryDerived(true)
+                        .setDeadlineNanos(10_000_000_000L)
+                        .setQuotaRate(0.5)
+                        .setQuotaBurst(10)
+                        .setBurstDerived(true)
+                        .build());
+        ModelPolicy model = PoolFile.parseYaml(
+                        SAMPLE.replace(", burst: 900", "").replace(", replicas: 160", ""))
+                .models()
+                .getFirst();
         assertThat(model.getQuotaBurst()).isEqualTo(900);
         assertThat(model.getReserveReplicas()).isEqualTo(160);
     }
@@ -61,10 +86,16 @@ class PoolFileTest {
     @Test
     void readsFilesAsPeopleSaveThem() {
         PoolFile expected = PoolFile.parseYaml(SAMPLE);
-        assertThat(PoolFile.parseYaml("\uFEFF---\r\n" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(expected);
+        assertThat(PoolFile.parseYaml("\uFEFF---\r\n" + SAMPLE.replace("\n", "\r\n")))
+                .isEqualTo(expected);
+        assertThat(PoolFile.parseYaml(SAMPLE.replace("159.5", "'159.5'").replace("400", "'400'")))
+                .isEqualTo(expected);
         assertThat(PoolFile.parseYaml(SAMPLE.getBytes(UTF_16))).isEqualTo(expected);
-        assertThat(PoolFile.parseYaml(SAMPLE.replace("priority: critical", "Priority: CRITICAL").replace(FIRST_DIGEST, FIRST_DIGEST.toUpperCase(Locale.ROOT)))).isEqualTo(expected);
-        assertThat(PoolFile.parseJson(("\uFEFF" + expected.formatJson().replace(",", ",\r\n\t")).getBytes(UTF_8))).isEqualTo(expected);
+        assertThat(PoolFile.parseYaml(SAMPLE.replace("priority: critical", "Priority: CRITICAL")
+                        .replace(FIRST_DIGEST, FIRST_DIGEST.toUpperCase(Locale.ROOT))))
+                .isEqualTo(expected);
+        assertThat(PoolFile.parseJson(("\uFEFF" + expected.formatJson().replace(",", ",\r\n\t")).getBytes(UTF_8)))
+                .isEqualTo(expected);
     }
 
     @Test
@@ -74,7 +105,8 @@ class PoolFileTest {
                   - &base {name: a, approved_digests: [], fallback: &queue manual, quota: {rate: 3}}
                   - {<<: *base, name: b, fallback: *queue}
                 """).models();
-        assertThat(models.getLast()).isEqualTo(models.getFirst().toBuilder().setName("b").build());
+        assertThat(models.getLast())
+                .isEqualTo(models.getFirst().toBuilder().setName("b").build());
     }
 
     @ParameterizedTest
@@ -103,25 +135,44 @@ class PoolFileTest {
             revision: 7       | revision: [7          | invalid YAML
             """)
     void errorsNameTheFieldTheValueAndTheLimit(String original, String replacement, String expectedMessage) {
-        assertThatThrownBy(() -> PoolFile.parseYaml(SAMPLE.replace(original, replacement))).isInstanceOf(InvalidInputException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> PoolFile.parseYaml(SAMPLE.replace(original, replacement)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test
     void refusesDocumentsThatAreNoPool() {
-        for (String text : List.of("", "{}", "[]", "null", "{\"models\": null}", "{\"models\": []} {}", "{\"models\": [], \"models\": []}", "[".repeat(100_000), "models: &a [*a]", "models: []\n---\nmodels: []")) {
+        for (String text : List.of(
+                "",
+                "{}",
+                "[]",
+                "null",
+                "{\"models\": null}",
+                "{\"models\": []} {}",
+                "{\"models\": [], \"models\": []}",
+                "[".repeat(100_000),
+                "models: &a [*a]",
+                "models: []\n---\nmodels: []")) {
             assertThatThrownBy(() -> PoolFile.parseYaml(text)).isInstanceOf(InvalidInputException.class);
-            assertThatThrownBy(() -> PoolFile.parseJson(text.getBytes(UTF_8))).isInstanceOf(InvalidInputException.class);
+            assertThatThrownBy(() -> PoolFile.parseJson(text.getBytes(UTF_8)))
+                    .isInstanceOf(InvalidInputException.class);
         }
     }
 
     @Test
     void diffListsEachChange() {
-        String edited = SAMPLE.replace(FIRST_DIGEST + ", ", "").replace("burst: 900", "burst: 90").replace("max_replicas: 400", "").replace("small", "tiny");
-        assertThat(PoolDiff.describeChanges(PoolFile.parseYaml(SAMPLE).models(), PoolFile.parseYaml(edited).models())).containsExactly(
-                "~ receipt-triage: revoke " + FIRST_DIGEST,
-                "~ receipt-triage: quota.burst 900 -> 90",
-                "~ receipt-triage: max_replicas 400 -> (unset)",
-                "+ tiny: add model, approve [" + FIRST_DIGEST + "]",
-                "- small: remove model, revoke [" + FIRST_DIGEST + "]");
+        String edited = SAMPLE.replace(FIRST_DIGEST + ", ", "")
+                .replace("burst: 900", "burst: 90")
+                .replace("max_replicas: 400", "")
+                .replace("small", "tiny");
+        assertThat(PoolDiff.describeChanges(
+                        PoolFile.parseYaml(SAMPLE).models(),
+                        PoolFile.parseYaml(edited).models()))
+                .containsExactly(
+                        "~ receipt-triage: revoke " + FIRST_DIGEST,
+                        "~ receipt-triage: quota.burst 900 -> 90",
+                        "~ receipt-triage: max_replicas 400 -> (unset)",
+                        "+ tiny: add model, approve [" + FIRST_DIGEST + "]",
+                        "- small: remove model, revoke [" + FIRST_DIGEST + "]");
     }
 }

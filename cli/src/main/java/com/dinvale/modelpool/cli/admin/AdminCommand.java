@@ -22,13 +22,13 @@ abstract class AdminCommand implements Runnable {
     boolean json;
 
     /** Runs before the client is created. */
-void prepareCommand() {}
+    void prepareCommand() {}
 
-abstract void runCommand(AdminClient client);
+    abstract void runCommand(AdminClient client);
 
     @Override
     public final void run() {
-prepareCommand();
+        prepareCommand();
         try (AdminClient client = cluster.createAdminClient()) {
             runCommand(client);
         }

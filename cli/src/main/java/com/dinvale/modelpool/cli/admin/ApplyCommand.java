@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.cli.admin;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.OptionalLong;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -28,20 +28,25 @@ public final class ApplyCommand extends ChangeCommand {
 
     private CompletableFuture<Request> request = new CompletableFuture<>();
 
-private record Request(String body, OptionalLong revision) {}
+    private record Request(String body, OptionalLong revision) {}
 
-/** Reads the file while the HTTP client starts; with 2,000 models, the two take about equally long. */
-@Override
-void prepareCommand() {
-request = CompletableFuture.supplyAsync(() -> PoolFile.readFile(file), task -> Thread.ofPlatform().daemon().start(task)).thenApply(pool -> new Request(pool.formatJson(), pool.revision()));
-}
+    /** Reads the file while the HTTP client starts; with 2,000 models, the two take about equally long. */
+    @Override
+    void prepareCommand() {
+        request = CompletableFuture.supplyAsync(
+                        () -> PoolFile.readFile(file),
+                        task -> Thread.ofPlatform().daemon().start(task))
+                .thenApply(pool -> new Request(pool.formatJson(), pool.revision()));
+    }
 
-@Override
-void runCommand(AdminClient client) {
+    @Override
+    void runCommand(AdminClient client) {
         printChange(sendChange(
                         client,
                         "/v1/pool",
-                        request.join().body(), request.join().revision(), new ChangeOptions("apply " + file.getFileName(), prune, reapprove))
+                        request.join().body(),
+                        request.join().revision(),
+                        new ChangeOptions("apply " + file.getFileName(), prune, reapprove))
                 .requireSuccess());
     }
 }

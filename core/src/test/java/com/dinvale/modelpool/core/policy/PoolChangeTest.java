@@ -26,22 +26,50 @@ class PoolChangeTest {
     private static final String DIGEST_A = "sha256:" + "a".repeat(64);
     private static final String DIGEST_B = "sha256:" + "b".repeat(64);
     private static final String TRIAGE = "{name: triage, approved_digests: [$A], quota: {rate: 1}}";
-    private static final String RESERVED = "{name: %s, priority: %s, deadline: 1s, approved_digests: [$A], quota: {rate: 1}, memory: %d, reserve: {slots: %s, replicas: %d}}";
+    private static final String RESERVED =
+            "{name: %s, priority: %s, deadline: 1s, approved_digests: [$A], quota: {rate: 1}, memory: %d, reserve: {slots: %s, replicas: %d}}";
 
     private Map<String, ApprovedArtifact> store = Map.of(
-            DIGEST_A, ApprovedArtifact.newBuilder().setDigest(DIGEST_A).setSizeBytes(100).build(),
-            DIGEST_B, ApprovedArtifact.newBuilder().setDigest(DIGEST_B).setSizeBytes(300).build());
-    private List<WorkerSpec> workers = Collections.nCopies(4, WorkerSpec.newBuilder().setSlotCount(2).setMemoryBytes(1000).setMaxModels(2).build());
-    private ReplicatedState state = ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
+            DIGEST_A,
+                    ApprovedArtifact.newBuilder()
+                            .setDigest(DIGEST_A)
+                            .setSizeBytes(100)
+                            .build(),
+            DIGEST_B,
+                    ApprovedArtifact.newBuilder()
+                            .setDigest(DIGEST_B)
+                            .setSizeBytes(300)
+                            .build());
+    private List<WorkerSpec> workers = Collections.nCopies(
+            4,
+            WorkerSpec.newBuilder()
+                    .setSlotCount(2)
+                    .setMemoryBytes(1000)
+                    .setMaxModels(2)
+                    .build());
+    private ReplicatedState state =
+            ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
 
     private StateCommand.Builder createCommand(String models, boolean prune, boolean reapprove) {
-        PoolChange change = new PoolChange(PoolFile.parseYaml("models: [" + models.replace("$A", DIGEST_A).replace("$B", DIGEST_B) + "]").models(), OptionalLong.empty(), prune, reapprove);
+        PoolChange change = new PoolChange(
+                PoolFile.parseYaml("models: [" + models.replace("$A", DIGEST_A).replace("$B", DIGEST_B) + "]")
+                        .models(),
+                OptionalLong.empty(),
+                prune,
+                reapprove);
         PolicySnapshot current = state.policy();
         change.checkPreconditions(current, state.message().getRevocationsList());
         List<ModelPolicy> resolved = change.resolveModels(current, store);
         ReserveCheck.checkReserves(current, resolved, workers);
-        PolicySnapshot next = new PolicySnapshot(current.getPolicy().toBuilder().clearModels().addAllModels(resolved).setRevision(current.getRevision() + 1).build());
-        return StateCommand.newBuilder().setFormatVersion(1).setPolicyUpdate(next.createUpdate(current)).setHistory(HistoryEntry.getDefaultInstance());
+        PolicySnapshot next = new PolicySnapshot(current.getPolicy().toBuilder()
+                .clearModels()
+                .addAllModels(resolved)
+                .setRevision(current.getRevision() + 1)
+                .build());
+        return StateCommand.newBuilder()
+                .setFormatVersion(1)
+                .setPolicyUpdate(next.createUpdate(current))
+                .setHistory(HistoryEntry.getDefaultInstance());
     }
 
     private void applyModels(String models) {
@@ -61,15 +89,19 @@ class PoolChangeTest {
         assertThat(state.message().getLastRevokingRevision()).isEqualTo(3);
 
         assertThatThrownBy(() -> applyModels(TRIAGE)).hasMessageContainingAll(DIGEST_A, "revision 3", "reapprove");
-        assertThatThrownBy(() -> createCommand(TRIAGE.replace("triage", "renamed"), true, false)).hasMessageContaining("reapprove");
+        assertThatThrownBy(() -> createCommand(TRIAGE.replace("triage", "renamed"), true, false))
+                .hasMessageContaining("reapprove");
         state = state.applyCommand(createCommand(TRIAGE, false, true).build());
-        assertThat(state.message().getRevocationsList()).singleElement().matches(revocation -> revocation.getDigest().equals(DIGEST_B));
+        assertThat(state.message().getRevocationsList())
+                .singleElement()
+                .matches(revocation -> revocation.getDigest().equals(DIGEST_B));
     }
 
     @Test
     void ifMatchMustNameTheCurrentRevision() {
         new PoolChange(List.of(), OptionalLong.of(1), false, false).checkPreconditions(state.policy(), List.of());
-        assertThatThrownBy(() -> new PoolChange(List.of(), OptionalLong.of(2), false, false).checkPreconditions(state.policy(), List.of()))
+        assertThatThrownBy(() -> new PoolChange(List.of(), OptionalLong.of(2), false, false)
+                        .checkPreconditions(state.policy(), List.of()))
                 .isInstanceOf(PoolChange.StaleRevisionException.class);
     }
 
@@ -89,7 +121,9 @@ class PoolChangeTest {
     @Test
     void newDigestMustBeInTheStore() {
         store = Map.of();
-        assertThatThrownBy(() -> applyModels(TRIAGE)).hasMessageContaining("models[triage].approved_digests has " + DIGEST_A + ", which is not in the store");
+        assertThatThrownBy(() -> applyModels(TRIAGE))
+                .hasMessageContaining(
+                        "models[triage].approved_digests has " + DIGEST_A + ", which is not in the store");
     }
 
     @ParameterizedTest
@@ -101,10 +135,13 @@ class PoolChangeTest {
             critical | 100  | 4.1 | 4 | total of all models rises to 8.5; the limit is 8
             bulk     | 900  | 1   | 3 | total of all models rises to 4700 bytes; the limit is 4000 bytes
             """)
-    void reservesMustFitTheLiveWorkers(String priority, int memory, String slots, int replicas, String expectedMessage) {
+    void reservesMustFitTheLiveWorkers(
+            String priority, int memory, String slots, int replicas, String expectedMessage) {
         String existing = RESERVED.formatted("a", "standard", 500, "3.5", 4) + ",";
         applyModels(existing);
-        assertThatThrownBy(() -> applyModels(existing + RESERVED.formatted("b", priority, memory, slots, replicas))).isInstanceOf(ReserveCheck.CapacityException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> applyModels(existing + RESERVED.formatted("b", priority, memory, slots, replicas)))
+                .isInstanceOf(ReserveCheck.CapacityException.class)
+                .hasMessageContaining(expectedMessage);
         applyModels(existing + RESERVED.formatted("b", "bulk", 500, "4.5", 4));
         assertThat(state.policy().getRevision()).isEqualTo(3);
     }
@@ -116,7 +153,9 @@ class PoolChangeTest {
         applyModels(RESERVED.formatted("triage", "critical", 400, "7", 3));
         applyModels(RESERVED.formatted("triage", "critical", 400, "7", 3).replace("$A", ""));
         assertThat(getTriage().getActiveDigest()).isEmpty();
-        assertThatThrownBy(() -> applyModels(RESERVED.formatted("triage", "critical", 400, "7", 4).replace("$A", ""))).isInstanceOf(ReserveCheck.CapacityException.class);
+        assertThatThrownBy(() -> applyModels(
+                        RESERVED.formatted("triage", "critical", 400, "7", 4).replace("$A", "")))
+                .isInstanceOf(ReserveCheck.CapacityException.class);
     }
 
     @Test
@@ -125,8 +164,14 @@ class PoolChangeTest {
         assertThat(state.acceptsCommand(command, 4)).isTrue();
         assertThat(state.acceptsCommand(command, 5)).isFalse();
         assertThat(state.applyCommand(command).acceptsCommand(command, 4)).isFalse();
-        assertThat(state.applyCommand(StateCommand.newBuilder().setSuccessor(RaftGroupSpec.getDefaultInstance()).build()).acceptsCommand(command, 4)).isFalse();
-        assertThatThrownBy(() -> state.acceptsCommand(command.toBuilder().setFormatVersion(2).build(), 4)).isInstanceOf(InvalidInputException.class);
+        assertThat(state.applyCommand(StateCommand.newBuilder()
+                                .setSuccessor(RaftGroupSpec.getDefaultInstance())
+                                .build())
+                        .acceptsCommand(command, 4))
+                .isFalse();
+        assertThatThrownBy(() -> state.acceptsCommand(
+                        command.toBuilder().setFormatVersion(2).build(), 4))
+                .isInstanceOf(InvalidInputException.class);
     }
 
     @Test
@@ -134,6 +179,10 @@ class PoolChangeTest {
         for (int count = 0; count < ReplicatedState.MAX_HISTORY_ENTRIES + 5; count++) {
             applyModels(TRIAGE);
         }
-        assertThat(state.message().getHistoryList()).hasSize(ReplicatedState.MAX_HISTORY_ENTRIES).last().extracting(HistoryEntry::getRevision).isEqualTo(state.policy().getRevision());
+        assertThat(state.message().getHistoryList())
+                .hasSize(ReplicatedState.MAX_HISTORY_ENTRIES)
+                .last()
+                .extracting(HistoryEntry::getRevision)
+                .isEqualTo(state.policy().getRevision());
     }
 }

@@ -19,10 +19,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryRuleTest {
-    private static final Comparator<MemberStatus> LOG_ORDER = Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getLastIndex);
+    private static final Comparator<MemberStatus> LOG_ORDER =
+            Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getLastIndex);
 
     private static RaftGroupSpec createGroup(int memberCount) {
-        return RaftGroupSpec.newBuilder().setGroupId("group").addAllMembers(IntStream.range(0, memberCount).mapToObj(index -> ControllerMember.newBuilder().setId("c" + index).build()).toList()).build();
+        return RaftGroupSpec.newBuilder()
+                .setGroupId("group")
+                .addAllMembers(IntStream.range(0, memberCount)
+                        .mapToObj(index ->
+                                ControllerMember.newBuilder().setId("c" + index).build())
+                        .toList())
+                .build();
     }
 
     /** Members decide in random order, each on a poll that may be older than the others' starts. */
@@ -35,21 +42,45 @@ class RecoveryRuleTest {
         for (int round = 0; round < 2000; round++) {
             Map<String, MemberStatus> statuses = new TreeMap<>();
             for (ControllerMember member : group.getMembersList()) {
-                statuses.put(member.getId(), MemberStatus.newBuilder().setId(member.getId()).setGroup(group).setLastTerm(1 + random.nextInt(3)).setLastIndex(random.nextInt(3)).build());
+                statuses.put(
+                        member.getId(),
+                        MemberStatus.newBuilder()
+                                .setId(member.getId())
+                                .setGroup(group)
+                                .setLastTerm(1 + random.nextInt(3))
+                                .setLastIndex(random.nextInt(3))
+                                .build());
             }
             for (int count = random.nextInt(majority); count > 0; count--) {
                 String id = "c" + random.nextInt(memberCount);
-                statuses.put(id, random.nextBoolean() ? MemberStatus.newBuilder().setId(id).build() : statuses.get(id).toBuilder().setGroup(group).setPhase(Phase.RUNNING).build());
+                statuses.put(
+                        id,
+                        random.nextBoolean()
+                                ? MemberStatus.newBuilder().setId(id).build()
+                                : statuses.get(id).toBuilder()
+                                        .setGroup(group)
+                                        .setPhase(Phase.RUNNING)
+                                        .build());
             }
             List<Map<String, MemberStatus>> polls = new ArrayList<>(List.of(Map.copyOf(statuses)));
             for (int step = 0; step < 200; step++) {
                 String id = "c" + random.nextInt(memberCount);
-                if (statuses.get(id).getPhase() == Phase.WAITING && RecoveryRule.decideStart(id, group, polls.get(random.nextInt(polls.size()))).action() == Action.START) {
-                    statuses.put(id, statuses.get(id).toBuilder().setGroup(group).setPhase(Phase.RUNNING).build());
+                if (statuses.get(id).getPhase() == Phase.WAITING
+                        && RecoveryRule.decideStart(id, group, polls.get(random.nextInt(polls.size())))
+                                        .action()
+                                == Action.START) {
+                    statuses.put(
+                            id,
+                            statuses.get(id).toBuilder()
+                                    .setGroup(group)
+                                    .setPhase(Phase.RUNNING)
+                                    .build());
                     polls.add(Map.copyOf(statuses));
                 }
             }
-            List<MemberStatus> running = statuses.values().stream().filter(status -> status.getPhase() == Phase.RUNNING).toList();
+            List<MemberStatus> running = statuses.values().stream()
+                    .filter(status -> status.getPhase() == Phase.RUNNING)
+                    .toList();
             MemberStatus newest = statuses.values().stream().max(LOG_ORDER).orElseThrow();
             assertThat(running).hasSize(majority).anyMatch(status -> LOG_ORDER.compare(status, newest) == 0);
             assertThat(RecoveryRule.decideStart("c0", group, statuses).action()).isEqualTo(Action.START_AFTER_BARRIER);
@@ -59,19 +90,34 @@ class RecoveryRuleTest {
     @Test
     void waitsWhereSafetyCannotBeProved() {
         RaftGroupSpec group = createGroup(3);
-        MemberStatus intact = MemberStatus.newBuilder().setId("c0").setGroup(group).setLastTerm(2).build();
-        MemberStatus running = intact.toBuilder().setId("c1").setPhase(Phase.RUNNING).build();
-        MemberStatus damaged = intact.toBuilder().setId("c1").setPhase(Phase.DAMAGED).build();
+        MemberStatus intact = MemberStatus.newBuilder()
+                .setId("c0")
+                .setGroup(group)
+                .setLastTerm(2)
+                .build();
+        MemberStatus running =
+                intact.toBuilder().setId("c1").setPhase(Phase.RUNNING).build();
+        MemberStatus damaged =
+                intact.toBuilder().setId("c1").setPhase(Phase.DAMAGED).build();
         MemberStatus empty = MemberStatus.newBuilder().setId("c2").build();
         MemberStatus unused = intact.toBuilder().clearLastTerm().build();
 
         assertWaits("c0", group, Map.of("c0", intact, "c1", running), "[c2] may hold the only copy");
-        assertWaits("c0", group, Map.of("c0", intact, "c1", damaged, "c2", empty), "a majority, [c1, c2], has lost its log");
-        assertWaits("c0", group, Map.of("c0", unused, "c1", unused.toBuilder().setId("c1").build(), "c2", empty), "waiting for [c2] to join");
+        assertWaits(
+                "c0",
+                group,
+                Map.of("c0", intact, "c1", damaged, "c2", empty),
+                "a majority, [c1, c2], has lost its log");
+        assertWaits(
+                "c0",
+                group,
+                Map.of("c0", unused, "c1", unused.toBuilder().setId("c1").build(), "c2", empty),
+                "waiting for [c2] to join");
         assertWaits("c9", group, Map.of("c0", intact), "not one of the members");
     }
 
-    private static void assertWaits(String id, RaftGroupSpec group, Map<String, MemberStatus> statuses, String expectedCause) {
+    private static void assertWaits(
+            String id, RaftGroupSpec group, Map<String, MemberStatus> statuses, String expectedCause) {
         RecoveryRule.Decision decision = RecoveryRule.decideStart(id, group, statuses);
         assertThat(decision.action()).isEqualTo(Action.WAIT);
         assertThat(decision.cause()).contains(expectedCause);
