@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicReference;
 /** A cluster of node processes on this machine, with its files under one directory. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    /** Smaller clusters start sooner without the training run. */
+    private static final int MIN_WORKERS_FOR_TRAINING = 64;
     /** Starting more JVMs at once than this only makes each slower, and the first ones time out. */
     private static final int MAX_STARTING_NODES =
             Math.max(4, 2 * Runtime.getRuntime().availableProcessors());
@@ -49,6 +51,10 @@ public final class LocalCluster implements AutoCloseable {
         ClusterLayout layout = new ClusterLayout(spec, previous);
         if (previous != null) {
             stopCluster(previous);
+        }
+        if (spec.workers() >= MIN_WORKERS_FOR_TRAINING) {
+            installation.ensureTrained(
+                    Directories.createDirectory(directory.resolve("logs")).resolve("train.log"));
         }
         NodeCommands commands = new NodeCommands(installation, spec, directory, layout.getLocations());
         if (!Files.exists(commands.getTokenFile())) {
