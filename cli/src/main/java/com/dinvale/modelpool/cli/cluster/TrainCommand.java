@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.cluster;
 
-import com.dinvale.modelpool.worker.process.ModelTraining;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.launcher.ClusterSpec;
@@ -9,6 +8,7 @@ import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.Polling;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
+import com.dinvale.modelpool.worker.process.ModelTraining;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -46,7 +46,7 @@ public final class TrainCommand implements Callable<Integer> {
             lock.lock();
             if (!Files.exists(cache.resolve("worker.aot"))) {
                 ModelTraining.createCache(cache);
-Path directory = Files.createTempDirectory("modelpool-train");
+                Path directory = Files.createTempDirectory("modelpool-train");
                 recordRun(installation, directory);
                 for (String role : List.of("client", "worker")) {
                     Files.move(
@@ -69,9 +69,7 @@ Path directory = Files.createTempDirectory("modelpool-train");
                         .build()) {
             Path artifact =
                     new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
-            Path pool = Files.writeString(
-                    directory.resolve("pool.yaml"),
-                    """
+            Path pool = Files.writeString(directory.resolve("pool.yaml"), """
             models:
               - name: training
                 priority: critical
@@ -79,7 +77,8 @@ Path directory = Files.createTempDirectory("modelpool-train");
                 deadline: 5s
                 quota: {rate: 100000}
                 reserve: {slots: 1, replicas: 1}
-            """.formatted(cluster.pushFiles(List.of(artifact)).getFirst()));
+            """.formatted(
+                            cluster.pushFiles(List.of(artifact)).getFirst()));
             Process apply = installation.startCommand(
                     directory.resolve("logs/apply.log"), "apply", "--dir", directory.toString(), "-f", pool.toString());
 
