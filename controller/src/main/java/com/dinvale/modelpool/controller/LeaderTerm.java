@@ -161,8 +161,8 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<Void> awaitAcknowledgement(long revision) {
-        CompletableFuture<Void> acknowledged =
-                trackOperation(closed ? new CompletableFuture<>() : fence.apply(revision));
+        CompletableFuture<Void> fenced = closed ? new CompletableFuture<>() : fence.apply(revision);
+        CompletableFuture<Void> acknowledged = trackOperation(fenced);
         Scheduler.Timer timer = loop.schedule(
                 FENCE_TIMEOUT_NANOS,
                 () -> acknowledged.completeExceptionally(
@@ -170,7 +170,10 @@ final class LeaderTerm implements LeaderContext, StateWriter {
                                 503,
                                 "revision " + revision
                                         + " is committed, but too few gateways have confirmed it; repeat the request, and see 'modelpool gateways'")));
-        acknowledged.whenComplete((_, _) -> timer.cancel());
+        acknowledged.whenComplete((_, _) -> {
+            timer.cancel();
+            fenced.cancel(false);
+        });
         return acknowledged;
     }
 

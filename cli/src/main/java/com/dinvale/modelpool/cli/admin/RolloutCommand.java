@@ -9,13 +9,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Changes a model's active digest, and follows the replacement of its replicas. */
 @Command(
         name = "rollout",
         description = "Start, follow or undo the change of a model's active digest.",
-        subcommands = {RolloutCommand.Start.class, RolloutCommand.Status.class, RolloutCommand.Undo.class})
+        subcommands = {RolloutCommand.Start.class, RolloutStatusCommand.class, RolloutCommand.Undo.class})
 public final class RolloutCommand {
     static JsonNode fetchRollout(AdminClient client, String name) {
         return client.getJson("/v1/rollouts/" + AdminCommand.encodeUriPart(name));
@@ -71,18 +70,6 @@ public final class RolloutCommand {
                 }
                 return model.toBuilder().setActiveDigest(previous).build();
             });
-        }
-    }
-
-    @Command(name = "status", description = "Show the replicas of each digest.")
-    static final class Status extends AdminCommand {
-        @Parameters(paramLabel = "MODEL")
-        String name = "";
-
-        @Override
-        void runCommand(AdminClient client) {
-            ObjectNode rollout = (ObjectNode) fetchRollout(client, name);
-            printResult(rollout, rollout.toString());
         }
     }
 }

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.Commands;
 import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +62,8 @@ public final class CredentialRoutes {
             throw new InvalidInputException(
                     "role is " + describeValue(body.path("role")) + "; expected view or change");
         }
-        if (name.equals(RootToken.NAME)) {
-            throw new ChangeRefusedException("the name '" + name + "' is that of the token in --admin-token-file");
+        if (name.equals(RootToken.NAME) || name.equals(ReplicatedState.SYSTEM_AUTHOR)) {
+            throw new ChangeRefusedException("the name '" + name + "' is reserved for an author in the history");
         }
         String secret = SecretFiles.generateToken();
         return writer.commitChange(state -> {

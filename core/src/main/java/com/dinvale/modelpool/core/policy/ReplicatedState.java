@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -22,7 +23,13 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
     /** The epoch is above this bit in terms, and in revisions after a forced restore. */
     public static final int EPOCH_SHIFT = 40;
 
+    /** The author of the changes that the leader makes by itself. */
+    public static final String SYSTEM_AUTHOR = "modelpool";
+
     public static final int MAX_HISTORY_ENTRIES = 1000;
+    /** So that a flapping gateway cannot push the operators' changes out of the history. */
+    static final int MAX_SYSTEM_HISTORY_ENTRIES = 100;
+
     public static final int MAX_REVOCATIONS = 50_000;
 
     public static ReplicatedState parseState(ControllerState message) {
@@ -114,18 +121,28 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         if (!added.isEmpty()
                 || !new HashSet<>(nextPolicy.getPolicy().getClientKeysList())
                         .containsAll(policy.getPolicy().getClientKeysList())
-                || !nextPolicy
-                        .getPolicy()
-                        .getGatewaysList()
-                        .equals(policy.getPolicy().getGatewaysList())) {
+                || !listGatewayIds(nextPolicy).equals(listGatewayIds(policy))) {
             next.setLastRevokingRevision(nextPolicy.getRevision());
         }
     }
 
+    private static List<String> listGatewayIds(PolicySnapshot snapshot) {
+        return snapshot.getPolicy().getGatewaysList().stream()
+                .map(GatewayMember::getId)
+                .toList();
+    }
+
     private void recordHistory(HistoryEntry entry, ControllerState.Builder next) {
-        next.clearHistory()
-                .addAllHistory(selectNewest(message.getHistoryList(), MAX_HISTORY_ENTRIES - 1))
-                .addHistory(entry.toBuilder().setRevision(next.getPolicy().getRevision()));
+        List<HistoryEntry> history = new ArrayList<>(message.getHistoryList());
+        history.add(
+                entry.toBuilder().setRevision(next.getPolicy().getRevision()).build());
+        List<HistoryEntry> systemEntries = history.stream()
+                .filter(other -> other.getAuthor().equals(SYSTEM_AUTHOR))
+                .toList();
+        if (systemEntries.size() > MAX_SYSTEM_HISTORY_ENTRIES) {
+            history.remove(systemEntries.getFirst());
+        }
+        next.clearHistory().addAllHistory(selectNewest(history, MAX_HISTORY_ENTRIES));
     }
 
     private static <T> List<T> selectNewest(List<T> entries, int maxCount) {

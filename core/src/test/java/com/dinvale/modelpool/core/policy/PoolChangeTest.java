@@ -175,6 +175,17 @@ class PoolChangeTest {
     }
 
     @Test
+    void automaticChangesDoNotPushOperatorsOutOfTheHistory() {
+        applyModels(TRIAGE);
+        for (int count = 0; count < 2 * ReplicatedState.MAX_HISTORY_ENTRIES; count++) {
+            state = state.applyCommand(StateCommand.newBuilder()
+                    .setHistory(HistoryEntry.newBuilder().setAuthor(ReplicatedState.SYSTEM_AUTHOR))
+                    .build());
+        }
+        assertThat(state.message().getHistoryList()).hasSize(2 + ReplicatedState.MAX_SYSTEM_HISTORY_ENTRIES);
+    }
+
+    @Test
     void historyKeepsTheNewestEntries() {
         for (int count = 0; count < ReplicatedState.MAX_HISTORY_ENTRIES + 5; count++) {
             applyModels(TRIAGE);
