@@ -1,0 +1,74 @@
+package com.dinvale.modelpool.cli.node;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.core.routing.DispatchPolicy;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.GatewayNode;
+import com.dinvale.modelpool.gateway.GatewaySettings;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.RunningNode;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code modelpool gateway}. */
+@Command(name = "gateway", description = "Run a gateway, which admits inference requests and routes them to workers.")
+public final class GatewayCommand extends NodeCommand {
+    @Option(
+            names = "--controllers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Link addresses of the controllers.")
+    List<Address> controllers = List.of();
+
+    @Option(names = "--grpc-port", paramLabel = "PORT", description = "Port for gRPC (default: ${DEFAULT-VALUE}).")
+    int grpcPort = 8001;
+
+    @Option(
+            names = "--link-port",
+            paramLabel = "PORT",
+            description = "Port for other gateways (default: ${DEFAULT-VALUE}).")
+    int linkPort = 8002;
+
+    @Option(names = "--allow-anonymous", description = "Off loopback, accept inference without a client key.")
+    boolean allowAnonymous;
+
+    @Option(
+            names = "--dispatch",
+            paramLabel = "POLICY",
+            description = "How replicas are chosen: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    DispatchPolicy dispatch = DispatchPolicy.DEFAULT;
+
+    @Option(
+            names = "--hedging",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description = "Whether an overdue attempt is repeated on another worker (default: ${DEFAULT-VALUE}).")
+    boolean hedging = true;
+
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "DURATION",
+            description = "After SIGTERM, the longest wait for admitted requests (default: 30s).")
+    Duration drainTimeout = Duration.ofSeconds(30);
+
+    public GatewayCommand() {
+        super(NodeRole.GATEWAY);
+    }
+
+    @Override
+    RunningNode startNode(NodeSettings settings) {
+        return GatewayNode.start(
+                settings,
+                new GatewaySettings(
+                        grpcPort,
+                        linkPort,
+                        controllers,
+                        allowAnonymous,
+                        new RoutingOptions(settings.id(), dispatch, hedging),
+                        drainTimeout));
+    }
+}

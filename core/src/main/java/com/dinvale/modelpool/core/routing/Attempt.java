@@ -1,0 +1,158 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import org.jspecify.annotations.Nullable;
+
+/** One dispatch of a call to one replica. It lasts until the worker answers or its link closes. */
+final class Attempt<P> {
+    /** Transfer time allowed for inputs, which corresponds to 50 MB/s. */
+    private static final long NANOS_PER_INPUT_BYTE = 20;
+
+    private static final long MIN_BACKOFF_NANOS = 2 * RoutingContext.MILLISECOND;
+
+    final long id;
+    final Call<P> call;
+    final Replica<P> replica;
+    final Target<P> target;
+    final long sentNanos;
+
+    /** Whether the call no longer counts on this attempt. It may still deliver the result. */
+    boolean overdue;
+
+    private final ModelRoute<P> route;
+    private final RoutingContext<P> context;
+    private final DispatchStrategy<P> strategy;
+    private Scheduler.@Nullable Timer timer;
+
+    Attempt(long id, Call<P> call, Target<P> target, long nowNanos) {
+        this.id = id;
+        this.call = call;
+        this.target = target;
+        replica = target.replica();
+        route = replica.route;
+        context = route.context;
+        strategy = route.strategy;
+        sentNanos = nowNanos;
+    }
+
+    void onSent(int inputBytes) {
+        replica.attempts.add(this);
+        strategy.onAttemptSent(this);
+        route.statistics.recordAttempt(AttemptEvent.SENT);
+        long transitNanos = context.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
+        if (target.mode() == DispatchMode.QUEUE) {
+            setTimeout(transitNanos + target.waitNanos() + route.getServiceTimeoutNanos(), this::checkProgress);
+        } else {
+            setTimeout(transitNanos, this::onReplyOverdue);
+        }
+    }
+
+    void onStarted(long nowNanos) {
+        context.roundTrip.addSample(nowNanos - sentNanos);
+        if (!overdue && !call.isFinished()) {
+            setTimeout(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), this::onReplyOverdue);
+        }
+    }
+
+    void onRefused(Refused refused, long nowNanos) {
+        route.statistics.recordAttempt(AttemptEvent.REFUSED);
+        Refused.Cause cause = refused.getCause();
+        if (cause == Refused.Cause.NOT_READY || cause == Refused.Cause.NOT_APPROVED) {
+            // A new replica table or a relayed policy is on its way.
+            replica.backoffEndNanos = nowNanos + 25 * MIN_BACKOFF_NANOS;
+        } else if (cause == Refused.Cause.BUSY && target.mode() == DispatchMode.QUEUE) {
+            replica.backoffEndNanos =
+                    nowNanos + Math.max(MIN_BACKOFF_NANOS, route.serviceTime.getMeanNanos() / replica.getSlotCount());
+        }
+        endAttempt();
+        call.onAttemptRefused(this, cause);
+    }
+
+    void onCompleted(Completed completed, P outputs, long nowNanos) {
+        boolean failed =
+                completed.getStatus() != Completed.Status.OK && completed.getStatus() != Completed.Status.INVALID_INPUT;
+        if (completed.getStatus() == Completed.Status.OK) {
+            route.recordServiceTime(completed.getServiceNanos(), nowNanos);
+            context.roundTrip.addSample(
+                    Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos()));
+        }
+        endAttempt();
+        if (failed) {
+            route.statistics.recordModelFailure(replica.digest);
+            context.demand.markActive(route);
+            replica.recordFailure();
+            call.onAttemptFailed(
+                    this,
+                    Reason.MODEL_FAILED,
+                    "failed on " + replica.worker.workerId + ": " + completed.getErrorMessage());
+        } else {
+            call.onAttemptCompleted(this, completed, outputs);
+            replica.recordSuccess();
+        }
+        route.dispatchWaitingCalls();
+    }
+
+    void onWorkerLost() {
+        endAttempt();
+        call.onAttemptFailed(this, Reason.WORKER_LOST, "lost its link to " + replica.worker.workerId);
+    }
+
+    /** The call has ended, so the worker should not start this attempt. */
+    void cancelAttempt() {
+        cancelTimeout();
+        replica.worker.sendCancel(id);
+    }
+
+    void markOverdue() {
+        if (!overdue && !call.isFinished()) {
+            overdue = true;
+            cancelTimeout();
+            call.onAttemptOverdue();
+        }
+    }
+
+    private void onReplyOverdue() {
+        replica.markSuspect();
+        markOverdue();
+    }
+
+    /** A queued attempt may be late only because others go first, so a probe decides, until time runs short. */
+    private void checkProgress() {
+        long remainingNanos = call.deadlineNanos - context.scheduler.getNanos();
+        if (replica.isUnresponsive() || remainingNanos < (call.deadlineNanos - sentNanos) / 2) {
+            markOverdue();
+        } else if (replica.exclusiveSlots > 0) {
+            onReplyOverdue();
+        } else {
+            replica.startProbe();
+            setTimeout(
+                    Math.max(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), remainingNanos / 8),
+                    this::checkProgress);
+        }
+    }
+
+    private void endAttempt() {
+        cancelTimeout();
+        replica.attempts.remove(this);
+        strategy.onAttemptEnded(this);
+    }
+
+    private void setTimeout(long timeoutNanos, Runnable task) {
+        cancelTimeout();
+        if (context.options.hedging()) {
+            timer = context.scheduleTimeout(timeoutNanos, task);
+        }
+    }
+
+    private void cancelTimeout() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+}

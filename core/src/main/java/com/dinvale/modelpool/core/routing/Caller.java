@@ -1,0 +1,29 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.Failure;
+
+/**
+ * One inference request, as its sender presents it to the {@link Router}. It gets exactly one {@link #onResult} or
+ * {@link #onFailure}, unless it is cancelled first.
+ *
+ * @param <P> payloads: input and output tensors
+ */
+public interface Caller<P> {
+    String getModelName();
+
+    /** Returns the requested digest, or an empty string for any approved one. */
+    String getModelVersion();
+
+    long getArrivalNanos();
+
+    /** Returns the caller's timeout, counted from arrival, or {@link Long#MAX_VALUE} if it set none. */
+    long getTimeoutNanos();
+
+    /** The caller must now, or later, call {@link Call#submitInputs} or {@link Call#rejectInputs}. */
+    void onAdmitted(Call<P> call);
+
+    /** {@code outputs} is valid only during this call. */
+    void onResult(String digest, P outputs);
+
+    void onFailure(Failure failure);
+}

@@ -1,0 +1,47 @@
+package com.dinvale.modelpool.core.routing;
+
+/**
+ * Tracks the mean of a duration and the 99th percentile of its excess over that mean, in constant space. One sample
+ * moves either by a bounded factor, so the late replies of a paused worker do not distort them.
+ */
+final class DurationEstimator {
+    private static final int MEAN_WINDOW = 32;
+    private static final double MIN_EXCESS_NANOS = 200_000;
+    private static final double INCREASE_FACTOR = 1.25;
+    /** 99 decreases cancel one increase, so the estimate settles where 1% of the samples exceed it. */
+    private static final double DECREASE_FACTOR = Math.pow(INCREASE_FACTOR, -1.0 / 99);
+
+    private long meanNanos;
+    private double excessNanos;
+    private int sampleCount;
+
+    DurationEstimator(long initialExcessNanos) {
+        excessNanos = (double) initialExcessNanos;
+    }
+
+    /** Sets the mean that holds until the first sample. */
+    void setPriorMean(long nanos) {
+        if (sampleCount == 0 && nanos > 0 && (meanNanos == 0 || nanos < meanNanos)) {
+            meanNanos = nanos;
+        }
+    }
+
+    void addSample(long nanos) {
+        excessNanos = nanos - meanNanos > excessNanos && sampleCount > 0
+                ? excessNanos * INCREASE_FACTOR
+                : Math.max(MIN_EXCESS_NANOS, excessNanos * DECREASE_FACTOR);
+        long bounded = sampleCount == 0 ? nanos : Math.min(nanos, 2 * meanNanos + 4 * (long) excessNanos);
+        sampleCount = Math.min(sampleCount + 1, MEAN_WINDOW);
+        meanNanos += (bounded - meanNanos) / sampleCount;
+    }
+
+    /** Returns the mean, or 0 if it is unknown. */
+    long getMeanNanos() {
+        return meanNanos;
+    }
+
+    /** Returns a duration that well under 1% of the samples exceed. */
+    long getUpperBoundNanos() {
+        return meanNanos + (long) (1.5 * excessNanos);
+    }
+}

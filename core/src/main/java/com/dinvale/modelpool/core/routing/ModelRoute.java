@@ -1,0 +1,315 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.RoutingContext.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.RoutingContext.SECOND;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One model at one gateway: its replicas, its measurements, and the calls that wait for a replica. */
+final class ModelRoute<P> {
+    private static final long WAITING_POLL_NANOS = 5 * MILLISECOND;
+    private static final int SAMPLE_COUNT = 8;
+    private static final int MAX_SKIPPED_CALLS = 32;
+
+    final RoutingContext<P> context;
+    final String name;
+    final ModelStatistics statistics = new ModelStatistics();
+    final DurationEstimator serviceTime = new DurationEstimator(5 * MILLISECOND);
+    final RetryBudget retryBudget;
+    final LoadTracker loads;
+    final CapacityAdmission<P> admission;
+    final Map<String, ModelSignature> signatures = new HashMap<>();
+
+    ModelPolicy policy;
+    DispatchStrategy<P> strategy;
+    boolean listedForReport;
+    int activeCallCount;
+    long inputBytes;
+
+    /** Replicas that are ready and not ejected. */
+    private final Map<String, IndexedSet<Replica<P>>> routableByDigest = new LinkedHashMap<>();
+
+    private final Set<Replica<P>> ejectedReplicas = new LinkedHashSet<>();
+    private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
+    private int routableCount;
+    private int routableSlotCount;
+    private boolean pollScheduled;
+    private long measuredNanos;
+    private long earlyReportNanos;
+    private String quotaMessage = "";
+
+    ModelRoute(RoutingContext<P> context, ModelPolicy policy) {
+        this.context = context;
+        this.policy = policy;
+        name = policy.getName();
+        long nowNanos = context.scheduler.getNanos();
+        measuredNanos = nowNanos - SECOND;
+        earlyReportNanos = nowNanos - SECOND;
+        retryBudget = new RetryBudget(nowNanos);
+        loads = new LoadTracker(context);
+        admission = new CapacityAdmission<>(this);
+        strategy = context.options.dispatch().createStrategy(this);
+    }
+
+    void setPolicy(ModelPolicy next) {
+        boolean priorityChanged = next.getPriority() != policy.getPriority();
+        policy = next;
+        quotaMessage = "";
+        signatures.keySet().removeIf(digest -> context.policy.findApproval(name, digest) == null);
+        if (priorityChanged) {
+            strategy = context.options.dispatch().createStrategy(this);
+            for (IndexedSet<Replica<P>> replicas : routableByDigest.values()) {
+                for (int index = 0; index < replicas.size(); index++) {
+                    strategy.addReplica(replicas.get(index));
+                }
+            }
+        }
+    }
+
+    /** Ends the waiting calls that no approved digest can serve. */
+    void failUnservableCalls() {
+        for (Call<P> call : List.copyOf(waitingCalls)) {
+            String digest = call.digest.isEmpty() ? policy.getActiveDigest() : call.digest;
+            if (context.policy.findApproval(name, digest) == null) {
+                call.failWithFallback(Reason.DIGEST_REVOKED, "lost its approval while the request waited");
+            }
+        }
+    }
+
+    boolean isCritical() {
+        return policy.getPriority() == Priority.CRITICAL;
+    }
+
+    void recordOffer(long nowNanos) {
+        statistics.recordOffer();
+        context.demand.markActive(this);
+        if (routableCount == 0 && !loads.isLoading() && nowNanos - earlyReportNanos >= SECOND) {
+            earlyReportNanos = nowNanos;
+            context.demand.scheduleEarlyReport();
+        }
+    }
+
+    void recordFailure(Reason reason) {
+        statistics.recordFailure(reason);
+        context.demand.markActive(this);
+    }
+
+    void recordServiceTime(long serviceNanos, long nowNanos) {
+        serviceTime.addSample(serviceNanos);
+        measuredNanos = nowNanos;
+    }
+
+    /** Lets one request per second through a service time that forbids all of them, so that it is measured again. */
+    boolean claimMeasurement(long nowNanos) {
+        if (nowNanos - measuredNanos < SECOND || activeCallCount > 0) {
+            return false;
+        }
+        measuredNanos = nowNanos;
+        return true;
+    }
+
+    long getServiceTimeoutNanos() {
+        return serviceTime.getMeanNanos() > 0 ? serviceTime.getUpperBoundNanos() : policy.getDeadlineNanos() / 4;
+    }
+
+    void onCallAdmitted() {
+        activeCallCount++;
+        context.activeCallCount++;
+        retryBudget.recordAdmission(activeCallCount + routableSlotCount);
+    }
+
+    void onCallFinished(Call<P> call) {
+        activeCallCount--;
+        context.activeCallCount--;
+        if (!waitingCalls.isEmpty()) {
+            waitingCalls.remove(call);
+        }
+    }
+
+    void addInputBytes(long bytes) {
+        inputBytes += bytes;
+        context.inputBytes += bytes;
+    }
+
+    int getRoutableCount() {
+        return routableCount;
+    }
+
+    /** Whether a replica of {@code digest} is routable; an empty {@code digest} stands for any. */
+    boolean hasReplica(String digest) {
+        return digest.isEmpty() ? routableCount > 0 : routableByDigest.containsKey(digest);
+    }
+
+    void addReplica(Replica<P> replica) {
+        routableByDigest
+                .computeIfAbsent(replica.digest, unused -> new IndexedSet<>())
+                .add(replica);
+        routableCount++;
+        routableSlotCount += replica.getSlotCount();
+        strategy.addReplica(replica);
+    }
+
+    void removeReplica(Replica<P> replica) {
+        replica.removed = true;
+        replica.cancelProbe();
+        if (!ejectedReplicas.remove(replica)) {
+            removeRoutable(replica);
+        }
+        while (ejectedReplicas.size() > routableCount) {
+            reinstateReplica(ejectedReplicas.iterator().next());
+        }
+    }
+
+    /** Ejects a suspect, unless that would leave fewer than half of the replicas; reinstates a healthy replica. */
+    void onSuspicionChanged(Replica<P> replica) {
+        if (replica.suspect && !replica.ejected && ejectedReplicas.size() + 1 <= routableCount - 1) {
+            replica.ejected = true;
+            ejectedReplicas.add(replica);
+            removeRoutable(replica);
+            statistics.recordEjection();
+        } else if (!replica.suspect && replica.ejected) {
+            reinstateReplica(replica);
+        }
+    }
+
+    private void reinstateReplica(Replica<P> replica) {
+        replica.ejected = false;
+        ejectedReplicas.remove(replica);
+        addReplica(replica);
+    }
+
+    private void removeRoutable(Replica<P> replica) {
+        routableByDigest.computeIfPresent(replica.digest, (digest, replicas) -> {
+            replicas.remove(replica);
+            return replicas.size() == 0 ? null : replicas;
+        });
+        routableCount--;
+        routableSlotCount -= replica.getSlotCount();
+        strategy.removeReplica(replica);
+    }
+
+    @Nullable
+    Target<P> selectTarget(Call<P> call, long nowNanos) {
+        if (call.digest.isEmpty()) {
+            return strategy.selectTarget(call, nowNanos);
+        }
+        IndexedSet<Replica<P>> replicas = routableByDigest.get(call.digest);
+        if (replicas == null) {
+            return null;
+        }
+        if (replicas.size() == routableCount) {
+            return strategy.selectTarget(call, nowNanos);
+        }
+        // During a rollout, a request for one digest takes the best of a few of its replicas.
+        Replica<P> best = null;
+        int offset = context.random.nextInt(replicas.size());
+        for (int index = 0; index < Math.min(SAMPLE_COUNT, replicas.size()); index++) {
+            Replica<P> replica = replicas.get((offset + index) % replicas.size());
+            if (call.acceptsReplica(replica, nowNanos)
+                    && (best == null || replica.getInFlightCount() < best.getInFlightCount())) {
+                best = replica;
+            }
+        }
+        return best == null ? null : Target.createQueued(best, best.getInFlightCount());
+    }
+
+    int getWaitingCount() {
+        return waitingCalls.size();
+    }
+
+    boolean isWaiting(Call<P> call) {
+        return waitingCalls.contains(call);
+    }
+
+    /** Returns how long a call that joins the waiting ones will wait, counting on the replicas that are loading. */
+    long estimateGatewayWaitNanos() {
+        return (waitingCalls.size() + 1L)
+                * serviceTime.getMeanNanos()
+                / Math.max(1, routableSlotCount + loads.getLoadingCount());
+    }
+
+    void addWaitingCall(Call<P> call) {
+        waitingCalls.add(call);
+        context.demand.markActive(this);
+        dispatchWaitingCalls();
+    }
+
+    /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
+    void dispatchWaitingCalls() {
+        if (waitingCalls.isEmpty() || routableCount == 0) {
+            return;
+        }
+        long nowNanos = context.scheduler.getNanos();
+        int skippedCount = 0;
+        for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < MAX_SKIPPED_CALLS; ) {
+            Call<P> call = iterator.next();
+            Target<P> target = selectTarget(call, nowNanos);
+            if (target == null) {
+                skippedCount++;
+            } else if (admission.isShallow(target)) {
+                iterator.remove();
+                call.sendAttempt(target, nowNanos);
+            } else {
+                break;
+            }
+        }
+        if (!waitingCalls.isEmpty() && !pollScheduled) {
+            pollScheduled = true;
+            context.scheduler.schedule(WAITING_POLL_NANOS, () -> {
+                pollScheduled = false;
+                dispatchWaitingCalls();
+            });
+        }
+    }
+
+    Failure createQuotaRefusal(long retryAfterNanos) {
+        if (quotaMessage.isEmpty()) {
+            quotaMessage = formatMessage(
+                    Reason.QUOTA_EXCEEDED,
+                    "is over its quota of "
+                            + BigDecimal.valueOf(policy.getQuotaRate())
+                                    .stripTrailingZeros()
+                                    .toPlainString()
+                            + " requests/s");
+        }
+        return new Failure(
+                Reason.QUOTA_EXCEEDED, quotaMessage, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
+    }
+
+    Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
+        return new Failure(
+                reason, formatMessage(reason, detail), policy.getFallback(), drawPushbackMillis(retryAfterNanos));
+    }
+
+    Failure createFallback(Reason reason, String detail) {
+        return new Failure(reason, formatMessage(reason, detail), policy.getFallback(), 0);
+    }
+
+    ModelSummary createSummary() {
+        int ejectedCount = ejectedReplicas.size();
+        return new ModelSummary(
+                name, statistics, routableCount + ejectedCount, ejectedCount, activeCallCount, waitingCalls.size());
+    }
+
+    private String formatMessage(Reason reason, String detail) {
+        return reason + ": model '" + name + "' " + detail;
+    }
+
+    /** Returns between one and two times {@code retryAfterNanos}, so that refused callers do not return together. */
+    private int drawPushbackMillis(long retryAfterNanos) {
+        int millis = Math.clamp(Math.ceilDiv(retryAfterNanos, MILLISECOND), 20, 3_600_000);
+        return millis + context.random.nextInt(millis);
+    }
+}

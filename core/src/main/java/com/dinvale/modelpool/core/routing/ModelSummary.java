@@ -1,0 +1,15 @@
+package com.dinvale.modelpool.core.routing;
+
+/**
+ * The state of one model at one gateway. {@code statistics} keeps changing, and is confined to the router's thread.
+ *
+ * @param activeCount admitted requests that have no reply yet
+ * @param waitingCount those of them that wait at the gateway
+ */
+public record ModelSummary(
+        String model,
+        ModelStatistics statistics,
+        int readyReplicaCount,
+        int ejectedReplicaCount,
+        int activeCount,
+        int waitingCount) {}

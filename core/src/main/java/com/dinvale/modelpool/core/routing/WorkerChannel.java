@@ -1,0 +1,14 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+
+/** The sending half of an open link to a worker. No method calls back into the router. */
+public interface WorkerChannel<P> {
+    void send(GatewayMessage message);
+
+    /** {@code payload} stays the router's, and is valid only during this call. */
+    void send(GatewayMessage message, P payload);
+
+    /** The router has given up on this link and has already discarded its state. The owner should dial again. */
+    void close();
+}

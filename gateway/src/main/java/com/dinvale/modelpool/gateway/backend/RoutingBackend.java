@@ -1,0 +1,205 @@
+package com.dinvale.modelpool.gateway.backend;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.routing.Call;
+import com.dinvale.modelpool.core.routing.Caller;
+import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.core.routing.RouterHost;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.gateway.Coordination;
+import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.InferenceCall;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link Router} to the front ends, the coordination and the workers. Confined to the gateway's loop. */
+public final class RoutingBackend<C extends Coordination> implements InferenceBackend, AutoCloseable {
+    private final Router<ByteBuf> router;
+    private final WorkerLinks links;
+    private final C coordination;
+    private boolean warmedUp;
+
+    /** {@code coordinationFactory} gets the listener to which the coordination must report. */
+    public RoutingBackend(
+            Transport transport, RoutingOptions options, Function<Coordination.Listener, C> coordinationFactory) {
+        router = new Router<>(transport.getLoop(), new SplittableRandom(), new Host(), options);
+        links = new WorkerLinks(transport, router);
+        coordination = coordinationFactory.apply(new Coordination.Listener() {
+            @Override
+            public void onPolicy(PolicySnapshot policy) {
+                router.applyPolicy(policy);
+            }
+
+            @Override
+            public void onWorkerDirectory(WorkerDirectory changes) {
+                links.applyDirectory(changes);
+            }
+        });
+    }
+
+    public C getCoordination() {
+        return coordination;
+    }
+
+    public Router<ByteBuf> getRouter() {
+        return router;
+    }
+
+    /** Readiness waits for this. */
+    public void markWarmedUp() {
+        warmedUp = true;
+    }
+
+    public void startDrain() {
+        router.startDrain();
+        coordination.startDrain();
+    }
+
+    @Override
+    public CallHandle startCall(InferenceCall call) {
+        CallAdapter adapter = new CallAdapter(call);
+        adapter.routed = router.startCall(adapter);
+        return adapter;
+    }
+
+    @Override
+    public boolean isReady() {
+        return warmedUp && !router.isDraining() && coordination.hasLease() && links.hasFinishedFirstDial();
+    }
+
+    @Override
+    public PolicySnapshot getPolicy() {
+        return router.getPolicy();
+    }
+
+    @Override
+    public boolean isModelReady(String modelName, String digest) {
+        return router.isModelReady(modelName, digest);
+    }
+
+    @Override
+    public @Nullable ModelSignature findSignature(String modelName, String digest) {
+        return router.findSignature(modelName, digest);
+    }
+
+    /** Closes the links to workers, but not the coordination. */
+    @Override
+    public void close() {
+        links.close();
+        router.close();
+    }
+
+    private final class Host implements RouterHost<ByteBuf> {
+        @Override
+        public boolean hasLease() {
+            return coordination.hasLease();
+        }
+
+        @Override
+        public void acquireToken(ModelPolicy model, Call<ByteBuf> call) {
+            coordination.acquireToken(model, new Coordination.TokenCallback() {
+                @Override
+                public void onTokenGranted() {
+                    call.onTokenGranted();
+                }
+
+                @Override
+                public void onTokenDenied(long retryAfterNanos) {
+                    call.onTokenDenied(retryAfterNanos);
+                }
+            });
+        }
+
+        @Override
+        public void reportDemand(DemandReport report) {
+            coordination.reportDemand(report);
+        }
+
+        @Override
+        public int getPayloadBytes(ByteBuf payload) {
+            return payload.readableBytes();
+        }
+
+        @Override
+        public void releasePayload(ByteBuf payload) {
+            payload.release();
+        }
+    }
+
+    private static final class CallAdapter implements Caller<ByteBuf>, CallHandle {
+        private final InferenceCall call;
+        private @Nullable Call<ByteBuf> routed;
+
+        CallAdapter(InferenceCall call) {
+            this.call = call;
+        }
+
+        @Override
+        public String getModelName() {
+            return call.getModelName();
+        }
+
+        @Override
+        public String getModelVersion() {
+            return call.getModelVersion();
+        }
+
+        @Override
+        public long getArrivalNanos() {
+            return call.getArrivalNanos();
+        }
+
+        @Override
+        public long getTimeoutNanos() {
+            return call.getTimeoutNanos();
+        }
+
+        @Override
+        public void onAdmitted(Call<ByteBuf> admitted) {
+            routed = admitted;
+            call.onAdmitted(this);
+        }
+
+        @Override
+        public void onResult(String digest, ByteBuf outputs) {
+            call.onResult(digest, outputs);
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            call.onFailure(failure);
+        }
+
+        @Override
+        public void submitInputs(ByteBuf inputs) {
+            if (routed != null) {
+                routed.submitInputs(inputs);
+            } else {
+                inputs.release();
+            }
+        }
+
+        @Override
+        public void rejectInputs(Failure failure) {
+            if (routed != null) {
+                routed.rejectInputs(failure);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            if (routed != null) {
+                routed.cancel();
+            }
+        }
+    }
+}

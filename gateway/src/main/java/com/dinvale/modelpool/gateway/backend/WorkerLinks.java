@@ -1,0 +1,150 @@
+package com.dinvale.modelpool.gateway.backend;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.core.routing.WorkerChannel;
+import com.dinvale.modelpool.core.routing.WorkerConnection;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import com.dinvale.modelpool.transport.link.LinkProtocol;
+import com.dinvale.modelpool.transport.link.PersistentLink;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one link to every worker in the directory, and passes its events to the router. */
+final class WorkerLinks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerLinks.class);
+    private static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
+    private static final long FIRST_DIAL_TIMEOUT_NANOS = 1_000_000_000;
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Router<ByteBuf> router;
+    private final Map<String, WorkerLink> linksById = new HashMap<>();
+    private long progressNanos;
+    private boolean firstDialFinished;
+
+    WorkerLinks(Transport transport, Router<ByteBuf> router) {
+        this.transport = transport;
+        this.router = router;
+        scheduler = transport.getLoop();
+        progressNanos = scheduler.getNanos();
+    }
+
+    /**
+     * Whether a gateway that has just started knows the pool's replicas: every listed worker has answered, or none of the
+     * others has for a second. Until then it would refuse requests that the pool can serve.
+     */
+    boolean hasFinishedFirstDial() {
+        firstDialFinished = firstDialFinished
+                || scheduler.getNanos() - progressNanos > FIRST_DIAL_TIMEOUT_NANOS
+                || (!linksById.isEmpty() && router.countConnectedWorkers() >= linksById.size());
+        return firstDialFinished;
+    }
+
+    void applyDirectory(WorkerDirectory changes) {
+        if (linksById.isEmpty()) {
+            progressNanos = scheduler.getNanos();
+        }
+        for (String workerId : changes.getRemovedWorkerIdsList()) {
+            WorkerLink link = linksById.get(workerId);
+            if (link != null) {
+                link.markUnlisted();
+            }
+        }
+        for (WorkerAddress worker : changes.getAddedList()) {
+            WorkerLink known = linksById.get(worker.getWorkerId());
+            if (known != null && known.address.equals(worker.getLinkAddress())) {
+                known.listed = true;
+            } else {
+                if (known != null) {
+                    known.dialer.close();
+                }
+                linksById.put(worker.getWorkerId(), new WorkerLink(worker));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        linksById.values().forEach(link -> link.dialer.close());
+        linksById.clear();
+    }
+
+    private final class WorkerLink implements LinkListener<WorkerMessage, GatewayMessage> {
+        private final String workerId;
+        private final String address;
+        private final PersistentLink<GatewayMessage, WorkerMessage> dialer;
+        private @Nullable WorkerConnection<ByteBuf> connection;
+        private boolean listed = true;
+
+        WorkerLink(WorkerAddress worker) {
+            workerId = worker.getWorkerId();
+            address = worker.getLinkAddress();
+            dialer = new PersistentLink<>(transport, PROTOCOL, Address.parseAddress(address), this);
+        }
+
+        /** An open link stays: a worker that only the leader has lost still serves, and needs the policy relayed. */
+        void markUnlisted() {
+            listed = false;
+            if (connection == null) {
+                dialer.close();
+                linksById.remove(workerId, this);
+            }
+        }
+
+        @Override
+        public void onOpened(Link<GatewayMessage> link) {
+            progressNanos = scheduler.getNanos();
+            connection = router.connectWorker(workerId, new LinkChannel(workerId, link));
+        }
+
+        @Override
+        public void onMessage(WorkerMessage message, ByteBuf payload) {
+            if (connection != null) {
+                connection.onMessage(message, payload);
+            }
+        }
+
+        @Override
+        public void onClosed(String cause) {
+            LOG.info("link to {} at {} closed: {}", workerId, address, cause);
+            WorkerConnection<ByteBuf> closed = connection;
+            connection = null;
+            if (closed != null) {
+                closed.onClosed();
+            }
+            if (!listed) {
+                markUnlisted();
+            }
+        }
+    }
+
+    private record LinkChannel(String workerId, Link<GatewayMessage> link) implements WorkerChannel<ByteBuf> {
+        @Override
+        public void send(GatewayMessage message) {
+            link.send(message);
+        }
+
+        @Override
+        public void send(GatewayMessage message, ByteBuf payload) {
+            link.send(message, payload.retainedDuplicate());
+        }
+
+        @Override
+        public void close() {
+            LOG.warn("worker {} did not answer a probe; dialing again", workerId);
+            link.close();
+        }
+    }
+}
