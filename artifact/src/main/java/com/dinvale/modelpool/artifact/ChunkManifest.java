@@ -23,8 +23,8 @@ public final class ChunkManifest {
     private static final int MIN_CHUNK_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 20;
     private static final int TARGET_CHUNK_COUNT = 128;
-    public static final int MAX_ENCODED_BYTES =
-            HEADER_BYTES + (int) (MAX_ARTIFACT_BYTES / MAX_CHUNK_BYTES) * HASH_BYTES;
+    public static final int MAX_CHUNK_COUNT = (int) (MAX_ARTIFACT_BYTES / MAX_CHUNK_BYTES);
+    public static final int MAX_ENCODED_BYTES = HEADER_BYTES + MAX_CHUNK_COUNT * HASH_BYTES;
 
     private final byte[] encoded;
     private final int chunkBytes;
@@ -97,12 +97,10 @@ public final class ChunkManifest {
         return (int) (getChunkOffset(index + 1) - getChunkOffset(index));
     }
 
-    /** Returns whether {@code parts}, concatenated, are chunk {@code index}. Their positions do not change. */
-    public boolean verifyChunk(int index, ByteBuffer... parts) {
+    /** Returns whether {@code data} is chunk {@code index}. Its position does not change. */
+    public boolean verifyChunk(int index, ByteBuffer data) {
         MessageDigest hash = Digests.createSha256();
-        for (ByteBuffer part : parts) {
-            hash.update(part.duplicate());
-        }
+        hash.update(data.duplicate());
         int offset = HEADER_BYTES + index * HASH_BYTES;
         return Arrays.equals(hash.digest(), 0, HASH_BYTES, encoded, offset, offset + HASH_BYTES);
     }

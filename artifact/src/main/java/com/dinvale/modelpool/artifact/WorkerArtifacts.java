@@ -2,25 +2,24 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.proto.*;
-import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.artifact.transfer.TransferEngine;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import java.io.*;
-import java.nio.ByteBuffer;
-import java.nio.file.*;
+import java.nio.file.Path;
 import java.util.concurrent.*;
 import java.util.function.Consumer;
 
-/** A worker's artifacts. Methods are called on the worker's loop and never block. */
+/**
+ * A worker's artifacts. Its methods are called on the worker's loop and hand the work to a loop of its own, so no
+ * transfer, hashing or disk I/O delays a request.
+ */
 public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
-    private final NodeSettings node;
-    private final TransferSettings settings;
+    private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
-    private final ExecutorService loader = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("artifact").daemon().factory());
-    private final ArtifactStore store;
-    private final BandwidthCap cap;
+    private final TransferEngine engine;
+    private volatile boolean closed;
 
     /**
      * @param tracker called on the worker's loop with each message for the leader; it may drop them while there is none
@@ -32,88 +31,96 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             Executor workerLoop,
             Consumer<TrackerRequest> tracker,
             Runnable threadInitializer) {
-        this.node = node;
-        this.settings = settings;
         this.workerLoop = workerLoop;
-        store = ArtifactStore.open(settings.store(), node.security(), null);
-        cap = new BandwidthCap(settings.bytesPerSecond(), System.nanoTime());
-        loader.execute(threadInitializer);
+        try {
+            engine = new TransferEngine(
+                    loop,
+                    node,
+                    settings,
+                    request -> workerLoop.execute(() -> tracker.accept(request)),
+                    threadInitializer);
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
+        loop.execute(threadInitializer);
     }
 
     public Address getAdvertisedAddress() {
-        return node.getAdvertisedAddress(settings.port());
+        return engine.getAdvertisedAddress();
     }
 
     public ArtifactLease acquire(ApprovedArtifact artifact, Priority priority) {
-        CompletableFuture<Path> fetched = CompletableFuture.supplyAsync(() -> fetchFile(artifact), loader);
-        return new ArtifactLease() {
-            private final CompletableFuture<Path> file = new CompletableFuture<>();
-            private boolean released;
-
-            {
-                fetched.whenCompleteAsync(
-                        (path, cause) -> {
-                            if (released) {
-                                return;
-                            }
-                            if (cause == null) {
-                                file.complete(path);
-                            } else {
-                                file.completeExceptionally(cause.getCause());
-                            }
-                        },
-                        workerLoop);
-            }
-
-            @Override
-            public CompletableFuture<Path> getFile() {
-                return file;
-            }
-
-            @Override
-            public void release() {
-                released = true;
-                fetched.thenAcceptAsync(path -> path.toFile().delete(), loader);
-            }
-        };
-    }
-
-    private Path fetchFile(ApprovedArtifact artifact) {
-        ChunkManifest manifest = ChunkManifest.decodeApproved(
-                store.readManifest(artifact.getDigest()).copyEncoded(), artifact);
-        try (InputStream input = store.openContent(artifact.getDigest())) {
-            Path file = Files.createTempFile(
-                    Files.createDirectories(node.dataDirectory().resolve("artifacts")), "", "");
-            try (OutputStream output = Files.newOutputStream(file)) {
-                for (int index = 0; index < manifest.getChunkCount(); index++) {
-                    TimeUnit.NANOSECONDS.sleep(cap.reserveBytes(manifest.getChunkLength(index), System.nanoTime()));
-                    byte[] chunk = input.readNBytes(manifest.getChunkLength(index));
-                    if (!manifest.verifyChunk(index, ByteBuffer.wrap(chunk))) {
-                        Files.delete(file);
-                        throw new IOException("chunk " + index + " from the store does not match its approved hash");
+        Lease lease = new Lease(artifact.getDigest());
+        lease.verified.whenCompleteAsync(
+                (path, cause) -> {
+                    if (lease.released) {
+                        return;
                     }
-                    output.write(chunk);
-                }
-            }
-            return file;
-        } catch (IOException | InterruptedException e) {
-            throw new OperationFailedException("cannot fetch " + artifact.getDigest() + ": " + e.getMessage(), e);
-        }
+                    if (cause == null) {
+                        lease.file.complete(path);
+                    } else {
+                        lease.file.completeExceptionally(cause);
+                    }
+                },
+                workerLoop);
+        submitTask(() -> engine.acquireArtifact(artifact, priority, lease.verified));
+        return lease;
     }
 
     /** A leader has welcomed the worker. */
-    public void onLeaderSession() {}
+    public void onLeaderSession() {
+        submitTask(engine::onLeaderSession);
+    }
 
-    public void onLeaderLost() {}
+    public void onLeaderLost() {
+        submitTask(engine::onLeaderLost);
+    }
 
-    public void onTrackerReply(TrackerReply reply) {}
+    public void onTrackerReply(TrackerReply reply) {
+        submitTask(() -> engine.onTrackerReply(reply));
+    }
+
+    private void submitTask(Runnable task) {
+        if (!closed) {
+            loop.execute(task);
+        }
+    }
 
     @Override
-    public void bindTo(MeterRegistry registry) {}
+    public void bindTo(MeterRegistry registry) {
+        engine.bindMeters(registry);
+    }
 
+    /** Blocks until the transfer loop has stopped. */
     @Override
     public void close() {
-        loader.shutdownNow();
-        store.close();
+        submitTask(engine::close);
+        closed = true;
+        loop.close();
+    }
+
+    private final class Lease implements ArtifactLease {
+        private final String digest;
+        /** Completes on the transfer loop. */
+        private final CompletableFuture<Path> verified = new CompletableFuture<>();
+
+        private final CompletableFuture<Path> file = new CompletableFuture<>();
+        private boolean released;
+
+        Lease(String digest) {
+            this.digest = digest;
+        }
+
+        @Override
+        public CompletableFuture<Path> getFile() {
+            return file;
+        }
+
+        @Override
+        public void release() {
+            released = true;
+            submitTask(() -> engine.releaseArtifact(digest, verified));
+        }
     }
 }

@@ -1,17 +1,15 @@
 package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.artifact.FileSlices;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpReply;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.codec.http.*;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -223,26 +221,11 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
     }
 
     private Object createSlice(String digest, FileChannel file, long offset, int length) throws ClosedChannelException {
-        if (channel.pipeline().get(SslHandler.class) == null) {
-            return new DefaultFileRegion(file, offset, length) {
-                @Override
-                protected void deallocate() {
-                    // The file outlives this region.
-                }
-            };
-        }
-        ByteBuf slice = channel.alloc().ioBuffer(length, length);
         try {
-            while (slice.isWritable()) {
-                if (slice.writeBytes(file, offset + slice.writerIndex(), slice.writableBytes()) < 0) {
-                    throw new IOException("the file ends before offset " + (offset + length));
-                }
-            }
-            return slice;
+            return FileSlices.createMessage(channel, file, offset, length);
         } catch (IOException e) {
             // The response head is on its way, so closing the connection is the only way to report this.
             LOG.error("cannot read {}: {}", digest, e.toString());
-            slice.release();
             throw (ClosedChannelException) new ClosedChannelException().initCause(e);
         }
     }

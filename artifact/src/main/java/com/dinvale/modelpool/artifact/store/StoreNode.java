@@ -2,6 +2,7 @@ package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.artifact.PacingHandler;
 import com.dinvale.modelpool.transport.*;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -33,6 +34,7 @@ public final class StoreNode implements RunningNode {
                         TlsCredentials.Usage.HTTP_SERVER,
                         MAX_CONNECTIONS,
                         channel -> channel.pipeline()
+                                .addFirst(new PacingHandler(channel))
                                 .addLast(
                                         new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(1 << 20)),
                                         new HttpResponseEncoder(),

@@ -1,0 +1,151 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dinvale.modelpool.api.Digests;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.*;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's artifacts on disk, within a byte limit. It evicts the least recently used ones that no replica needs. */
+final class ArtifactCache implements Closeable {
+    private static final String LAYOUT = "v1";
+
+    private final Path directory;
+    private final long capacityBytes;
+    private final Predicate<String> inUse;
+    private final Consumer<String> removalListener;
+    private final FileChannel lockFile;
+    /** From least to most recently used. */
+    private final SequencedMap<String, CacheEntry> entries = new LinkedHashMap<>();
+
+    private long usedBytes;
+
+    ArtifactCache(Path dataDirectory, long capacityBytes, Predicate<String> inUse, Consumer<String> removalListener)
+            throws IOException {
+        this.capacityBytes = capacityBytes;
+        this.inUse = inUse;
+        this.removalListener = removalListener;
+        directory = Files.createDirectories(dataDirectory.resolve("artifacts").resolve(LAYOUT));
+        lockFile = FileChannel.open(directory.resolveSibling("lock"), CREATE, WRITE);
+        if (lockFile.tryLock() == null) {
+            lockFile.close();
+            throw new IOException("another worker uses " + directory.getParent());
+        }
+    }
+
+    /** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
+    void loadEntries() throws IOException {
+        List<Path> files;
+        try (Stream<Path> listing = Files.list(directory)) {
+            files = listing.sorted(
+                            Comparator.comparingLong(file -> file.toFile().lastModified()))
+                    .toList();
+        }
+        for (Path file : files) {
+            String name = file.getFileName().toString();
+            if (!name.matches("[0-9a-f]{64}(\\.partial|\\.manifest)?")) {
+                continue;
+            }
+            String hex = name.substring(0, 64);
+            if (name.endsWith(".partial")
+                    || !Files.exists(directory.resolve(hex))
+                    || !Files.exists(directory.resolve(hex + CacheEntry.MANIFEST_SUFFIX))) {
+                Files.deleteIfExists(file);
+            } else if (name.equals(hex)) {
+                addEntry(new CacheEntry(directory, Digests.PREFIX + hex, Files.size(file), true));
+            }
+        }
+        while (usedBytes > capacityBytes && evictEntry()) {}
+    }
+
+    private CacheEntry addEntry(CacheEntry entry) {
+        entries.put(entry.getDigest(), entry);
+        usedBytes += entry.getSizeBytes();
+        return entry;
+    }
+
+    @Nullable
+    CacheEntry findEntry(String digest) {
+        return entries.get(digest);
+    }
+
+    List<String> listServableDigests() {
+        return entries.values().stream()
+                .filter(entry -> entry.isComplete() && !entry.isDamaged())
+                .map(CacheEntry::getDigest)
+                .toList();
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    /** Reserves room for a new artifact. If evictions cannot make enough, it throws and evicts nothing. */
+    CacheEntry createEntry(String digest, long sizeBytes) throws IOException {
+        Files.createDirectories(directory);
+        long evictableBytes = 0;
+        long freeBytes = directory.toFile().getUsableSpace();
+        for (CacheEntry entry : entries.values()) {
+            evictableBytes += inUse.test(entry.getDigest()) ? 0 : entry.getSizeBytes();
+            freeBytes -= entry.getUnwrittenBytes();
+        }
+        if (sizeBytes > capacityBytes - usedBytes + evictableBytes) {
+            throw new IOException("the artifact has " + sizeBytes + " bytes, replicas use "
+                    + (usedBytes - evictableBytes) + " bytes of the cache, and --cache-size is " + capacityBytes);
+        }
+        if (sizeBytes > freeBytes + evictableBytes) {
+            throw new IOException("the disk of " + directory + " is full: the artifact has " + sizeBytes
+                    + " bytes, and " + Math.max(0, freeBytes + evictableBytes) + " can be made free");
+        }
+        long targetBytes = Math.min(capacityBytes, usedBytes + freeBytes) - sizeBytes;
+        while (usedBytes > targetBytes && evictEntry()) {}
+        return addEntry(new CacheEntry(directory, digest, sizeBytes, false));
+    }
+
+    /** Evicts one entry, if possible one that no peer is reading. Returns false if all are in use. */
+    boolean evictEntry() {
+        Optional<CacheEntry> victim = entries.values().stream()
+                .filter(entry -> !inUse.test(entry.getDigest()))
+                .min(Comparator.comparing(entry -> !entry.getSubscribers().isEmpty()));
+        victim.ifPresent(this::removeEntry);
+        return victim.isPresent();
+    }
+
+    void markUsed(CacheEntry entry) {
+        entries.putLast(entry.getDigest(), entry);
+        entry.touchFile();
+    }
+
+    void removeEntry(CacheEntry entry) {
+        if (entries.remove(entry.getDigest(), entry)) {
+            usedBytes -= entry.getSizeBytes();
+            entry.deleteFiles();
+            removalListener.accept(entry.getDigest());
+        }
+    }
+
+    /** Stops serving a corrupt entry. Its file stays for as long as a replica uses it. */
+    void reportDamage(CacheEntry entry) {
+        if (!inUse.test(entry.getDigest())) {
+            removeEntry(entry);
+        } else if (!entry.isDamaged()) {
+            entry.markDamaged();
+            removalListener.accept(entry.getDigest());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        entries.values().stream().filter(entry -> !entry.isComplete()).forEach(CacheEntry::deleteFiles);
+        lockFile.close();
+    }
+}

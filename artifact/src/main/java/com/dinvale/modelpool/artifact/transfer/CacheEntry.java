@@ -1,0 +1,176 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One artifact on a worker's disk: {@code HEX.partial} while it is fetched, then {@code HEX} and {@code HEX.manifest}.
+ * Nothing is fsynced, because no file is used before it has been verified by this process. Confined to the transfer loop.
+ */
+final class CacheEntry {
+    static final String MANIFEST_SUFFIX = ".manifest";
+    private static final Logger LOG = LoggerFactory.getLogger(CacheEntry.class);
+
+    /** Follows the content of an entry. */
+    interface Subscriber {
+        void onManifest(ChunkManifest manifest);
+
+        void onChunk(int index);
+
+        void onDiscarded();
+    }
+
+    private final String digest;
+    private final long sizeBytes;
+    private final Path file;
+    private final Path partialFile;
+    private final Path manifestFile;
+    private final BitSet writtenChunks = new BitSet();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private @Nullable ChunkManifest manifest;
+    private @Nullable FileChannel writer;
+    private boolean complete;
+    private boolean damaged;
+
+    CacheEntry(Path directory, String digest, long sizeBytes, boolean complete) {
+        this.digest = digest;
+        this.sizeBytes = sizeBytes;
+        this.complete = complete;
+        file = directory.resolve(Digests.getHex(digest));
+        partialFile = Path.of(file + ".partial");
+        manifestFile = Path.of(file + MANIFEST_SUFFIX);
+    }
+
+    String getDigest() {
+        return digest;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    Path getFile() {
+        return complete ? file : partialFile;
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    /** Returns whether the file has been found corrupt while a replica uses it. */
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    boolean hasChunk(int index) {
+        return complete || writtenChunks.get(index);
+    }
+
+    /** Returns the chunks written so far, which the caller must not modify. */
+    BitSet getWrittenChunks() {
+        return writtenChunks;
+    }
+
+    /** Returns the bytes that the fetch has yet to take from the disk's free space. */
+    long getUnwrittenBytes() {
+        long writtenBytes = manifest == null ? 0 : (long) writtenChunks.cardinality() * manifest.getChunkBytes();
+        return complete ? 0 : Math.max(0, sizeBytes - writtenBytes);
+    }
+
+    /** Returns null until a fetch has obtained the manifest. */
+    @Nullable
+    ChunkManifest findManifest() throws IOException {
+        if (manifest == null && complete) {
+            try {
+                manifest = new ChunkManifest(Files.readAllBytes(manifestFile));
+            } catch (OperationFailedException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+        }
+        return manifest;
+    }
+
+    void startWriting(ChunkManifest approved) throws IOException {
+        writer = FileChannel.open(partialFile, CREATE_NEW, WRITE);
+        manifest = approved;
+        List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
+    }
+
+    /** Writes a verified chunk. May be repeated after a failure. */
+    void writeChunk(int index, ByteBuf data) throws IOException {
+        if (writer == null || manifest == null) {
+            throw new IllegalStateException(digest + " is not open for writing");
+        }
+        for (int written = 0; written < data.readableBytes(); ) {
+            written += data.getBytes(
+                    data.readerIndex() + written,
+                    writer,
+                    manifest.getChunkOffset(index) + written,
+                    data.readableBytes() - written);
+        }
+        if (!writtenChunks.get(index) && writtenChunks.cardinality() + 1 == manifest.getChunkCount()) {
+            Files.write(manifestFile, manifest.copyEncoded());
+            closeWriter();
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            complete = true;
+        }
+        writtenChunks.set(index);
+        List.copyOf(subscribers).forEach(subscriber -> subscriber.onChunk(index));
+    }
+
+    private void closeWriter() throws IOException {
+        FileChannel closing = writer;
+        writer = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    /** Records the time of use, so that the order of eviction survives a restart. */
+    void touchFile() {
+        try {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+        } catch (IOException e) {
+            LOG.debug("cannot set the modification time of {}", file, e);
+        }
+    }
+
+    List<Subscriber> getSubscribers() {
+        return subscribers;
+    }
+
+    void markDamaged() {
+        damaged = true;
+        List.copyOf(subscribers).forEach(Subscriber::onDiscarded);
+    }
+
+    void deleteFiles() {
+        markDamaged();
+        try {
+            closeWriter();
+            for (Path path : List.of(file, partialFile, manifestFile)) {
+                Files.deleteIfExists(path);
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot delete the cached files of {}: {}", digest, e.toString());
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connection from which a fetch reads chunks. Confined to the transfer loop. */
+abstract class ChunkSource {
+    /** The events of a source. None follows {@link #close}. */
+    interface Listener {
+        void onManifest(ChunkSource source, byte[] encoded);
+
+        /** The listener must retain {@code data} to use it after returning. */
+        void onChunk(ChunkSource source, int index, ByteBuf data);
+
+        /** The source may have room for requests, or more chunks. */
+        void onReady();
+
+        /** {@code permanent} means that asking the same source again cannot help. */
+        void onFailed(ChunkSource source, String cause, boolean permanent);
+    }
+
+    final Listener listener;
+    /** Chunks that the fetch expects from this source; those waiting for the download cap are included. */
+    final BitSet assignedChunks = new BitSet();
+
+    @Nullable
+    Channel channel;
+
+    /** Ticks since a byte arrived, while one is expected. */
+    int silentTicks;
+
+    /** A request for this source waits for the download cap. */
+    boolean reserved;
+
+    private boolean closed;
+
+    ChunkSource(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Returns the peer's address, or null for the store. */
+    abstract @Nullable String getPeerAddress();
+
+    /** Returns how many consecutive chunks one request may ask for now. */
+    abstract int getRequestCapacity();
+
+    abstract boolean isAwaitingReply();
+
+    abstract void requestChunks(ChunkManifest manifest, int firstIndex, int count);
+
+    abstract void onConnected(Channel connected);
+
+    /** Returns the chunks that may be requested, or null for any. */
+    @Nullable
+    BitSet getOfferedChunks() {
+        return null;
+    }
+
+    void reportCorruptChunk(int index) {}
+
+    final void watchConnection(CompletableFuture<Channel> connecting) {
+        connecting.whenComplete((connected, cause) -> {
+            if (cause != null) {
+                reportFailure("cannot connect: " + cause.getMessage(), false);
+            } else if (closed) {
+                connected.close();
+            } else {
+                channel = connected;
+                onConnected(connected);
+            }
+        });
+    }
+
+    final void reportFailure(String cause, boolean permanent) {
+        if (!closed) {
+            listener.onFailed(this, cause, permanent);
+        }
+    }
+
+    final boolean isClosed() {
+        return closed;
+    }
+
+    final void close() {
+        closed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.transport.Transport;
+import java.util.*;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's fetches, which share its download cap by priority and then by age. Confined to the transfer loop. */
+final class Downloader {
+    private final Transport transport;
+    private final TransferScheme scheme;
+    private final StoreEndpoint store;
+    private final ArtifactCache cache;
+    private final ChunkVerifier verifier;
+    private final TransferMetrics metrics;
+    private final Consumer<TrackerRequest> tracker;
+    private final BandwidthCap cap;
+    private final List<Fetch> fetches = new ArrayList<>();
+    private Scheduler.@Nullable Timer ticker;
+    private @Nullable Fetch lastServed;
+    private boolean leaderConnected;
+    private boolean waitingForCap;
+
+    Downloader(
+            Transport transport,
+            TransferSettings settings,
+            ArtifactCache cache,
+            ChunkVerifier verifier,
+            TransferMetrics metrics,
+            Consumer<TrackerRequest> tracker) {
+        this.transport = transport;
+        this.cache = cache;
+        this.verifier = verifier;
+        this.metrics = metrics;
+        this.tracker = tracker;
+        scheme = settings.scheme();
+        store = StoreEndpoint.create(settings.store(), transport);
+        cap = new BandwidthCap(settings.bytesPerSecond(), transport.getLoop().getNanos());
+    }
+
+    void startFetch(Fetch fetch) {
+        fetches.add(fetch);
+        if (ticker == null) {
+            ticker = transport.getLoop().scheduleRepeating(Fetch.TICK_NANOS, this::onTick);
+        }
+        fetch.requestSources();
+    }
+
+    void removeFetch(Fetch fetch) {
+        fetches.remove(fetch);
+        transport.getLoop().schedule(0, this::sendRequests);
+    }
+
+    private void onTick() {
+        Fetch served = lastServed;
+        boolean linkBusy = served != null && fetches.contains(served) && served.isProgressing();
+        for (Fetch fetch : List.copyOf(fetches)) {
+            fetch.onTick(waitingForCap || (linkBusy && !fetch.equals(served)));
+        }
+        sendRequests();
+        if (fetches.isEmpty() && ticker != null) {
+            ticker.cancel();
+            ticker = null;
+            lastServed = null;
+        }
+    }
+
+    /** Sends every request that the sources and the cap allow now. Bytes are paid for before they are requested. */
+    void sendRequests() {
+        while (!waitingForCap) {
+            Fetch.ChunkRequest request = planRequest();
+            if (request == null) {
+                return;
+            }
+            long delayNanos =
+                    cap.reserveBytes(request.byteCount(), transport.getLoop().getNanos());
+            if (delayNanos == 0) {
+                request.sendTask().run();
+            } else {
+                waitingForCap = true;
+                transport.getLoop().schedule(delayNanos, () -> {
+                    waitingForCap = false;
+                    request.sendTask().run();
+                    sendRequests();
+                });
+            }
+        }
+    }
+
+    private Fetch.@Nullable ChunkRequest planRequest() {
+        fetches.sort(Comparator.comparingInt(Fetch::getRank));
+        int progressingRank = Integer.MAX_VALUE;
+        for (Fetch fetch : fetches) {
+            if (fetch.getRank() > progressingRank) {
+                break;
+            }
+            Fetch.ChunkRequest request = fetch.planRequest();
+            if (request != null) {
+                lastServed = fetch;
+                return request;
+            }
+            if (fetch.isProgressing()) {
+                progressingRank = fetch.getRank();
+            }
+        }
+        return null;
+    }
+
+    void onLeaderSession() {
+        leaderConnected = true;
+        List.copyOf(fetches).forEach(Fetch::onLeaderSession);
+    }
+
+    void onLeaderLost() {
+        leaderConnected = false;
+    }
+
+    void onTrackerReply(TrackerReply reply) {
+        fetches.stream()
+                .filter(fetch -> fetch.getDigest().equals(reply.getDigest()))
+                .findAny()
+                .ifPresent(fetch -> fetch.onTrackerReply(reply));
+    }
+
+    boolean hasLeader() {
+        return leaderConnected;
+    }
+
+    /** Returns false if there is no leader. */
+    boolean sendToTracker(SourceRequest.Builder request) {
+        if (leaderConnected) {
+            tracker.accept(TrackerRequest.newBuilder().addFetches(request).build());
+        }
+        return leaderConnected;
+    }
+
+    boolean evictEntry() {
+        return cache.evictEntry();
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    TransferScheme getScheme() {
+        return scheme;
+    }
+
+    StoreEndpoint getStore() {
+        return store;
+    }
+
+    ChunkVerifier getVerifier() {
+        return verifier;
+    }
+
+    TransferMetrics getMetrics() {
+        return metrics;
+    }
+}

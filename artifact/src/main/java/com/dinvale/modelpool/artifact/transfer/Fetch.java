@@ -1,0 +1,359 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.core.transfer.ChunkPicker;
+import com.dinvale.modelpool.core.transfer.TransferPriorities;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.*;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The download of one artifact: it keeps sources, verifies what they send and replaces those that fail. Timeouts count
+ * ticks, so a pause of this process does not run them down. Confined to the transfer loop.
+ */
+final class Fetch implements ChunkSource.Listener {
+    static final long TICK_NANOS = 100_000_000;
+    private static final int PEER_TIMEOUT_TICKS = 6;
+    private static final int STORE_TIMEOUT_TICKS = 100;
+    private static final int STORE_RETRY_TICKS = 5;
+    private static final int TRACKER_TIMEOUT_TICKS = 20;
+    /** Without progress for this long, the fetch asks for other sources although its own are alive. */
+    private static final int REPLAN_TICKS = 30;
+    /** Without progress for this long, the fetch fails if the store does. */
+    private static final int STORE_OUTAGE_TICKS = 100;
+
+    private static final int FAILURE_TICKS = 1200;
+    private static final Logger LOG = LoggerFactory.getLogger(Fetch.class);
+
+    private final Downloader downloader;
+    private final ApprovedArtifact artifact;
+    private final CacheEntry entry;
+    private final Consumer<@Nullable String> callback;
+    private final List<ChunkSource> sources = new ArrayList<>();
+    private final Set<String> failedPeers = new LinkedHashSet<>();
+    private final Deque<String> sparePeers = new ArrayDeque<>();
+    private Priority priority;
+    private @Nullable ChunkManifest manifest;
+    private ChunkPicker picker = new ChunkPicker(0);
+    private int stalledTicks;
+    private int timeoutCount;
+    /** Ticks until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
+    private int trackerWaitTicks;
+    /** Ticks until the fetch asks for sources again; 0 if it need not. */
+    private int retryTicks;
+
+    private boolean storeFailed;
+    private boolean storeProgressed;
+    private boolean ended;
+
+    /** A request that is ready to be sent once the download cap allows {@code byteCount}. */
+    record ChunkRequest(long byteCount, Runnable sendTask) {}
+
+    /** {@code callback} gets null once the entry is complete, or else why the fetch failed. */
+    Fetch(
+            Downloader downloader,
+            ApprovedArtifact artifact,
+            Priority priority,
+            CacheEntry entry,
+            Consumer<@Nullable String> callback) {
+        this.downloader = downloader;
+        this.artifact = artifact;
+        this.priority = priority;
+        this.entry = entry;
+        this.callback = callback;
+    }
+
+    String getDigest() {
+        return artifact.getDigest();
+    }
+
+    int getRank() {
+        return TransferPriorities.getRank(priority);
+    }
+
+    void raisePriority(Priority other) {
+        priority = TransferPriorities.getRank(other) < getRank() ? other : priority;
+    }
+
+    /** Returns whether chunks are arriving, in which case fetches of a lower priority leave the link to this one. */
+    boolean isProgressing() {
+        return stalledTicks < 2 && manifest != null && !sources.isEmpty();
+    }
+
+    /** Asks the tracker for sources, or finds some without it. */
+    void requestSources() {
+        retryTicks = 0;
+        if (downloader.getScheme() == TransferScheme.STORE || !downloader.sendToTracker(createSourceRequest())) {
+            useFallbackSource();
+        } else if (trackerWaitTicks == 0) {
+            trackerWaitTicks = TRACKER_TIMEOUT_TICKS;
+        }
+    }
+
+    private SourceRequest.Builder createSourceRequest() {
+        SourceRequest.Builder request = SourceRequest.newBuilder()
+                .setDigest(getDigest())
+                .setPriority(priority)
+                .setScheme(downloader.getScheme())
+                .addAllFailedPeers(failedPeers)
+                .setStoreFailed(storeFailed);
+        failedPeers.clear();
+        storeFailed = false;
+        return request;
+    }
+
+    /** Introduces the fetch to a new leader, which leaves running peer transfers as they are. */
+    void onLeaderSession() {
+        if (downloader.getScheme() != TransferScheme.STORE) {
+            downloader.sendToTracker(createSourceRequest().addAllCurrentPeers(listPeers()));
+        }
+    }
+
+    private List<String> listPeers() {
+        return sources.stream()
+                .map(ChunkSource::getPeerAddress)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void useFallbackSource() {
+        trackerWaitTicks = 0;
+        if (sources.isEmpty() || stalledTicks >= REPLAN_TICKS) {
+            String spare = sparePeers.poll();
+            replaceSources(spare == null ? List.of() : List.of(spare), spare == null);
+        }
+    }
+
+    void onTrackerReply(TrackerReply reply) {
+        trackerWaitTicks = 0;
+        sparePeers.clear();
+        sparePeers.addAll(reply.getSparePeersList());
+        // A reply may have crossed the report of a failure.
+        replaceSources(
+                reply.getPeersList().stream()
+                        .filter(peer -> !failedPeers.contains(peer))
+                        .toList(),
+                reply.getStorePermitted());
+    }
+
+    private void replaceSources(List<String> peers, boolean useStore) {
+        for (ChunkSource source : List.copyOf(sources)) {
+            if (source.getPeerAddress() == null ? !useStore : !peers.contains(source.getPeerAddress())) {
+                removeSource(source);
+            }
+        }
+        List<String> currentPeers = listPeers();
+        for (int count = sources.size() - currentPeers.size();
+                useStore && count < downloader.getStore().getConnectionCount();
+                count++) {
+            StoreSource source =
+                    new StoreSource(this, downloader.getStore(), getDigest(), manifest == null && count == 0);
+            sources.add(source);
+            source.connect();
+        }
+        for (String peer : peers) {
+            if (!currentPeers.contains(peer)) {
+                PeerSource source = new PeerSource(
+                        this,
+                        peer,
+                        ChunkSubscription.newBuilder()
+                                .setProtocolVersion(PeerChannel.PROTOCOL_VERSION)
+                                .setDigest(getDigest())
+                                .setPriority(priority)
+                                .setAnnounceChunks(downloader.getScheme() == TransferScheme.SWARM)
+                                .build());
+                sources.add(source);
+                source.connect(downloader.getTransport());
+            }
+        }
+        downloader.sendRequests();
+    }
+
+    private void removeSource(ChunkSource source) {
+        sources.remove(source);
+        source.close();
+        picker.returnChunks(source.assignedChunks);
+        source.assignedChunks.clear();
+    }
+
+    /** Assigns chunks to a source that has room, taking the sources in turn. */
+    @Nullable
+    ChunkRequest planRequest() {
+        ChunkManifest known = manifest;
+        for (int count = 0; known != null && count < sources.size(); count++) {
+            Collections.rotate(sources, -1);
+            ChunkSource source = sources.getLast();
+            ChunkPicker.Range range = source.getRequestCapacity() == 0 ? null : pickChunks(source);
+            if (range != null) {
+                int endIndex = range.firstIndex() + range.count();
+                source.assignedChunks.set(range.firstIndex(), endIndex);
+                source.reserved = true;
+                return new ChunkRequest(
+                        known.getChunkOffset(endIndex) - known.getChunkOffset(range.firstIndex()), () -> {
+                            source.reserved = false;
+                            if (!source.isClosed()) {
+                                source.requestChunks(known, range.firstIndex(), range.count());
+                            }
+                        });
+            }
+        }
+        return null;
+    }
+
+    private ChunkPicker.@Nullable Range pickChunks(ChunkSource source) {
+        if (downloader.getScheme() != TransferScheme.SWARM || source.getPeerAddress() == null) {
+            return picker.pickInOrder(source.getRequestCapacity());
+        }
+        List<BitSet> peerChunks = sources.stream()
+                .map(ChunkSource::getOfferedChunks)
+                .filter(Objects::nonNull)
+                .toList();
+        return picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
+    }
+
+    @Override
+    public void onManifest(ChunkSource source, byte[] encoded) {
+        if (manifest != null) {
+            return;
+        }
+        try {
+            manifest = ChunkManifest.decodeApproved(encoded, artifact);
+            picker = new ChunkPicker(manifest.getChunkCount());
+            stalledTicks = 0;
+            entry.startWriting(manifest);
+        } catch (OperationFailedException e) {
+            onFailed(source, "its copy is corrupt: " + e.getMessage(), true);
+        } catch (IOException e) {
+            endFetch("cannot create " + entry.getFile() + ": " + e);
+        }
+    }
+
+    @Override
+    public void onChunk(ChunkSource source, int index, ByteBuf data) {
+        if (manifest == null || index < 0 || !source.assignedChunks.get(index)) {
+            onFailed(source, "it sent chunk " + index + ", which was not requested", true);
+            return;
+        }
+        if (source.getPeerAddress() == null) {
+            downloader.getMetrics().storeBytes += data.readableBytes();
+        } else {
+            downloader.getMetrics().peerBytes += data.readableBytes();
+        }
+        downloader.getVerifier().verifyChunk(manifest, index, data, valid -> {
+            // The chunks of a source that has been removed meanwhile are requested again.
+            if (!source.assignedChunks.get(index)) {
+                return;
+            }
+            if (valid) {
+                source.assignedChunks.clear(index);
+                storeProgressed |= source.getPeerAddress() == null;
+                storeChunk(index, data);
+            } else {
+                downloader.getMetrics().corruptChunkCount++;
+                source.reportCorruptChunk(index);
+                onFailed(source, "its copy is corrupt: chunk " + index + " does not match its approved hash", true);
+            }
+        });
+    }
+
+    private void storeChunk(int index, ByteBuf data) {
+        stalledTicks = 0;
+        while (true) {
+            try {
+                entry.writeChunk(index, data);
+                break;
+            } catch (IOException e) {
+                // Something else may have filled the disk since the room was reserved.
+                if (entry.getFile().toFile().getUsableSpace() >= entry.getUnwrittenBytes()
+                        || !downloader.evictEntry()) {
+                    endFetch("cannot write " + entry.getFile() + ": " + e.getMessage());
+                    return;
+                }
+            }
+        }
+        if (entry.isDamaged()) {
+            endFetch("the partial file " + entry.getFile() + " was damaged on disk");
+        } else if (entry.isComplete()) {
+            endFetch(null);
+        } else {
+            downloader.sendRequests();
+        }
+    }
+
+    @Override
+    public void onReady() {
+        downloader.sendRequests();
+    }
+
+    @Override
+    public void onFailed(ChunkSource source, String cause, boolean permanent) {
+        String peer = source.getPeerAddress();
+        LOG.info("fetch of {}: {} failed: {}", getDigest(), peer == null ? "the store" : "peer " + peer, cause);
+        downloader.getMetrics().sourceFailureCount++;
+        removeSource(source);
+        if (peer != null) {
+            failedPeers.add(peer);
+            sparePeers.remove(peer);
+            requestSources();
+        } else if (permanent || stalledTicks >= STORE_OUTAGE_TICKS) {
+            endFetch("the store failed: " + cause);
+        } else {
+            // A server may close a connection after some requests; only one that fails without progress is an outage.
+            storeFailed = true;
+            retryTicks = storeProgressed ? 1 : STORE_RETRY_TICKS;
+            storeProgressed = false;
+        }
+        downloader.sendRequests();
+    }
+
+    /** {@code deferred} means that other fetches of this worker use the link. */
+    void onTick(boolean deferred) {
+        boolean awaitingReply = false;
+        for (ChunkSource source : List.copyOf(sources)) {
+            awaitingReply |= source.isAwaitingReply();
+            source.silentTicks = source.isAwaitingReply() ? source.silentTicks + 1 : 0;
+            // The timeout grows, so that peers on a saturated machine or network are not all given up in turn.
+            int timeoutTicks = source.getPeerAddress() == null
+                    ? STORE_TIMEOUT_TICKS
+                    : PEER_TIMEOUT_TICKS << Math.min(timeoutCount / 2, 4);
+            if (source.silentTicks > timeoutTicks) {
+                timeoutCount++;
+                source.reportFailure("no reply for " + timeoutTicks * TICK_NANOS / 1_000_000 + " ms", false);
+            }
+        }
+        boolean stalled = awaitingReply || !deferred;
+        stalledTicks = stalled ? stalledTicks + 1 : Math.min(stalledTicks + 1, 2);
+        if (ended) {
+            return;
+        }
+        if (stalledTicks >= FAILURE_TICKS) {
+            endFetch("no chunk arrived for " + FAILURE_TICKS * TICK_NANOS / 1_000_000_000 + " s");
+        } else if (trackerWaitTicks > 0 && (--trackerWaitTicks == 0 || !downloader.hasLeader())) {
+            useFallbackSource();
+        } else if ((retryTicks > 0 && --retryTicks == 0)
+                || stalledTicks % REPLAN_TICKS == 0
+                || (sources.isEmpty() && retryTicks == 0 && !downloader.hasLeader())) {
+            requestSources();
+        }
+    }
+
+    private void endFetch(@Nullable String failure) {
+        if (!ended) {
+            cancel();
+            callback.accept(failure);
+        }
+    }
+
+    void cancel() {
+        ended = true;
+        List.copyOf(sources).forEach(this::removeSource);
+        downloader.removeFetch(this);
+    }
+}

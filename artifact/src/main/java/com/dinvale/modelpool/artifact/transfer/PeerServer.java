@@ -1,0 +1,147 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.TransferRequest;
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.PacingHandler;
+import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves chunks to other workers under the upload cap: by priority, and in turn within one. Confined to the transfer loop. */
+final class PeerServer {
+    static final int MAX_CONNECTIONS = 256;
+    private static final long ANNOUNCEMENT_DELAY_NANOS = 5_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
+
+    private final Scheduler scheduler;
+    private final TransferSettings settings;
+    private final ArtifactCache cache;
+    private final TransferMetrics metrics;
+    private final BandwidthCap cap;
+    private final SequencedSet<Upload> uploads = new LinkedHashSet<>();
+    private Scheduler.@Nullable Timer ticker;
+    private long nextSendNanos;
+    private boolean sendScheduled;
+    private boolean announcementsScheduled;
+
+    PeerServer(Scheduler scheduler, TransferSettings settings, ArtifactCache cache, TransferMetrics metrics) {
+        this.scheduler = scheduler;
+        this.settings = settings;
+        this.cache = cache;
+        this.metrics = metrics;
+        nextSendNanos = scheduler.getNanos();
+        cap = new BandwidthCap(settings.bytesPerSecond(), nextSendNanos);
+    }
+
+    void acceptChannel(Channel channel) {
+        Upload upload = new Upload(this, channel);
+        if (settings.pacingEnabled()) {
+            channel.pipeline().addFirst(new PacingHandler(channel));
+        }
+        channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
+        uploads.add(upload);
+        if (ticker == null) {
+            ticker = scheduler.scheduleRepeating(Fetch.TICK_NANOS, this::onTick);
+        }
+    }
+
+    private void onTick() {
+        List.copyOf(uploads).forEach(Upload::onTick);
+        sendChunks();
+        if (uploads.isEmpty() && ticker != null) {
+            ticker.cancel();
+            ticker = null;
+        }
+    }
+
+    void removeUpload(Upload upload) {
+        uploads.remove(upload);
+    }
+
+    @Nullable
+    CacheEntry findEntry(String digest) {
+        return cache.findEntry(digest);
+    }
+
+    /** Sends every chunk that the cap and the sockets allow now. */
+    void sendChunks() {
+        if (sendScheduled) {
+            return;
+        }
+        // Also keeps a write that completes at once from entering this method again.
+        sendScheduled = true;
+        try {
+            for (Upload upload = selectUpload(); upload != null; upload = selectUpload()) {
+                if (nextSendNanos - scheduler.getNanos() > 0) {
+                    break;
+                }
+                uploads.addLast(upload);
+                int length = upload.sendChunk();
+                metrics.sentBytes += length;
+                long nowNanos = scheduler.getNanos();
+                nextSendNanos = nowNanos + cap.reserveBytes(length, nowNanos);
+            }
+        } finally {
+            sendScheduled = selectUpload() != null;
+            if (sendScheduled) {
+                scheduler.schedule(nextSendNanos - scheduler.getNanos(), () -> {
+                    sendScheduled = false;
+                    sendChunks();
+                });
+            }
+        }
+    }
+
+    private @Nullable Upload selectUpload() {
+        Upload selected = null;
+        int sendingRank = Integer.MAX_VALUE;
+        for (Upload upload : uploads) {
+            if (upload.isSending()) {
+                sendingRank = Math.min(sendingRank, upload.getRank());
+            } else if ((selected == null || upload.getRank() < selected.getRank()) && upload.findSendableChunk() >= 0) {
+                selected = upload;
+            }
+        }
+        return selected != null && selected.getRank() <= sendingRank ? selected : null;
+    }
+
+    /** Batches the announcements of chunks that arrive close together. */
+    void scheduleAnnouncements() {
+        if (!announcementsScheduled) {
+            announcementsScheduled = true;
+            scheduler.schedule(ANNOUNCEMENT_DELAY_NANOS, () -> {
+                announcementsScheduled = false;
+                List.copyOf(uploads).forEach(Upload::sendAnnouncements);
+            });
+        }
+    }
+
+    /** Checks this worker's copy of a chunk that a peer found corrupt. */
+    void checkChunk(CacheEntry entry, ChunkManifest manifest, int index) {
+        try {
+            ByteBuf data = CacheCheck.readChunk(entry, manifest, index);
+            boolean valid = manifest.verifyChunk(index, data.nioBuffer());
+            data.release();
+            if (!valid) {
+                reportDamage(entry, "chunk " + index + " does not match its hash");
+            }
+        } catch (IOException e) {
+            reportDamage(entry, e.toString());
+        }
+    }
+
+    void reportDamage(CacheEntry entry, String cause) {
+        LOG.warn("no longer serving the cached copy of {}: {}", entry.getDigest(), cause);
+        metrics.corruptFileCount++;
+        cache.reportDamage(entry);
+    }
+}

@@ -1,0 +1,176 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.artifact.ChunkManifest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.*;
+import io.netty.handler.codec.http.*;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP connection to the store, with one range request at a time. */
+final class StoreSource extends ChunkSource {
+    private static final int REQUEST_CHUNKS = 4;
+
+    private final StoreEndpoint endpoint;
+    private final String digest;
+    private final boolean readsManifest;
+    /** Null while the response in progress is the manifest. */
+    private @Nullable ChunkManifest manifest;
+
+    private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private boolean awaitingReply = true;
+    private int nextIndex;
+    private int endIndex;
+
+    StoreSource(Listener listener, StoreEndpoint endpoint, String digest, boolean readsManifest) {
+        super(listener);
+        this.endpoint = endpoint;
+        this.digest = digest;
+        this.readsManifest = readsManifest;
+    }
+
+    void connect() {
+        watchConnection(endpoint.connect(
+                endpoint.getContentUrl(digest),
+                opened -> opened.pipeline()
+                        .addLast(
+                                new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20), false, false),
+                                new ResponseHandler())));
+    }
+
+    @Override
+    void onConnected(Channel connected) {
+        if (readsManifest) {
+            sendRequest(endpoint.getManifestUrl(digest), null);
+        } else {
+            awaitingReply = false;
+            listener.onReady();
+        }
+    }
+
+    private void sendRequest(URI url, @Nullable String range) {
+        String target = url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+        FullHttpRequest request =
+                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target, Unpooled.EMPTY_BUFFER);
+        request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
+        if (range != null) {
+            request.headers().set(HttpHeaderNames.RANGE, range);
+        }
+        awaitingReply = true;
+        if (channel != null) {
+            channel.writeAndFlush(request);
+        }
+    }
+
+    @Override
+    @Nullable
+    String getPeerAddress() {
+        return null;
+    }
+
+    @Override
+    int getRequestCapacity() {
+        return awaitingReply || reserved ? 0 : REQUEST_CHUNKS;
+    }
+
+    @Override
+    boolean isAwaitingReply() {
+        return awaitingReply;
+    }
+
+    @Override
+    void requestChunks(ChunkManifest known, int firstIndex, int count) {
+        manifest = known;
+        nextIndex = firstIndex;
+        endIndex = firstIndex + count;
+        sendRequest(
+                endpoint.getContentUrl(digest),
+                "bytes=" + known.getChunkOffset(firstIndex) + "-" + (known.getChunkOffset(endIndex) - 1));
+    }
+
+    private final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+            silentTicks = 0;
+            if (part.decoderResult().isFailure()) {
+                reportFailure(
+                        "malformed HTTP response: "
+                                + part.decoderResult().cause().getMessage(),
+                        false);
+            } else if (part instanceof HttpResponse response) {
+                checkResponse(response);
+            } else if (part instanceof HttpContent content && !isClosed()) {
+                readContent(context, content.content());
+                if (part instanceof LastHttpContent && !isClosed()) {
+                    finishResponse();
+                }
+            }
+        }
+
+        private void checkResponse(HttpResponse response) {
+            int status = response.status().code();
+            long expectedBytes =
+                    manifest == null ? 0 : manifest.getChunkOffset(endIndex) - manifest.getChunkOffset(nextIndex);
+            if (status != 200 && status != 206) {
+                reportFailure("HTTP status " + response.status(), status < 500 && status != 408 && status != 429);
+            } else if (manifest == null) {
+                buffer = Unpooled.buffer(0, ChunkManifest.MAX_ENCODED_BYTES);
+            } else if (HttpUtil.getContentLength(response, expectedBytes) != expectedBytes) {
+                reportFailure(
+                        "its copy is corrupt: a range of " + expectedBytes + " bytes has "
+                                + HttpUtil.getContentLength(response),
+                        true);
+            }
+        }
+
+        private void readContent(ChannelHandlerContext context, ByteBuf content) {
+            if (manifest == null) {
+                buffer.writeBytes(content);
+                return;
+            }
+            while (content.isReadable() && nextIndex < endIndex && !isClosed()) {
+                if (!buffer.isWritable()) {
+                    int length = manifest.getChunkLength(nextIndex);
+                    buffer = context.alloc().directBuffer(length, length);
+                }
+                buffer.writeBytes(content, Math.min(content.readableBytes(), buffer.writableBytes()));
+                if (!buffer.isWritable()) {
+                    try {
+                        listener.onChunk(StoreSource.this, nextIndex++, buffer);
+                    } finally {
+                        releaseBuffer();
+                    }
+                }
+            }
+        }
+
+        private void finishResponse() {
+            if (manifest == null) {
+                listener.onManifest(StoreSource.this, ByteBufUtil.getBytes(buffer));
+                releaseBuffer();
+            } else if (nextIndex < endIndex) {
+                reportFailure("a response ended within chunk " + nextIndex, false);
+            }
+            awaitingReply = false;
+            listener.onReady();
+        }
+
+        private void releaseBuffer() {
+            buffer.release();
+            buffer = Unpooled.EMPTY_BUFFER;
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            reportFailure(cause.toString(), false);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            releaseBuffer();
+            reportFailure("the connection closed", false);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.transport.*;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.*;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns requests for artifacts into cache checks and fetches, and serves peers. Confined to the transfer loop. */
+public final class TransferEngine {
+    private static final Logger LOG = LoggerFactory.getLogger(TransferEngine.class);
+
+    private final NodeLoop loop;
+    private final TransferSettings settings;
+    private final Consumer<TrackerRequest> tracker;
+    private final TransferMetrics metrics = new TransferMetrics();
+    private final Map<String, Demand> demands = new HashMap<>();
+    private final ArtifactCache cache;
+    private final ChunkVerifier verifier;
+    private final Downloader downloader;
+    private final Address advertisedAddress;
+    /** A leader has been told what the cache holds. */
+    private boolean introduced;
+
+    /** May be called from any thread. */
+    public TransferEngine(
+            NodeLoop loop,
+            NodeSettings node,
+            TransferSettings settings,
+            Consumer<TrackerRequest> tracker,
+            Runnable threadInitializer) {
+        this.loop = loop;
+        this.settings = settings;
+        this.tracker = tracker;
+        try {
+            cache = new ArtifactCache(
+                    node.dataDirectory(), settings.cacheBytes(), demands::containsKey, this::reportDropped);
+            cache.loadEntries();
+        } catch (IOException e) {
+            throw new OperationFailedException(
+                    "cannot open the artifact cache in " + node.dataDirectory() + ": " + e, e);
+        }
+        while (!settings.cacheEnabled() && cache.evictEntry()) {}
+        Transport transport = new Transport(loop, node.security());
+        verifier = new ChunkVerifier(loop, threadInitializer);
+        downloader = new Downloader(transport, settings, cache, verifier, metrics, tracker);
+        PeerServer server = new PeerServer(loop, settings, cache, metrics);
+        Transport.Listener listener = transport.listen(
+                node.getListenAddress(settings.port()),
+                TlsCredentials.Usage.NODE_SERVER,
+                PeerServer.MAX_CONNECTIONS,
+                server::acceptChannel);
+        advertisedAddress = node.getAdvertisedAddress(listener.getPort());
+    }
+
+    public Address getAdvertisedAddress() {
+        return advertisedAddress;
+    }
+
+    /** Completes {@code lease} with the verified file, which stays until the lease is released or has failed. */
+    public void acquireArtifact(ApprovedArtifact artifact, Priority priority, CompletableFuture<Path> lease) {
+        Demand demand = demands.computeIfAbsent(artifact.getDigest(), digest -> new Demand(artifact));
+        demand.addLease(lease, settings.prioritiesEnabled() ? priority : Priority.STANDARD);
+    }
+
+    @SuppressWarnings("UndefinedEquals") // A lease is identified by its future.
+public void releaseArtifact(String digest, CompletableFuture<Path> lease) {
+        Demand demand = demands.get(digest);
+        if (demand != null && demand.leases.remove(lease) && demand.leases.isEmpty()) {
+            demand.endDemand();
+        }
+    }
+
+    public void onLeaderSession() {
+        introduced = true;
+        tracker.accept(TrackerRequest.newBuilder()
+                .addAllCachedDigests(cache.listServableDigests())
+                .build());
+        downloader.onLeaderSession();
+    }
+
+    public void onLeaderLost() {
+        downloader.onLeaderLost();
+    }
+
+    public void onTrackerReply(TrackerReply reply) {
+        downloader.onTrackerReply(reply);
+    }
+
+    private void reportDropped(String digest) {
+        if (introduced) {
+            tracker.accept(TrackerRequest.newBuilder().addDroppedDigests(digest).build());
+        }
+    }
+
+    /** May be called from any thread. */
+    public void bindMeters(MeterRegistry registry) {
+        metrics.bindTo(registry);
+        Gauge.builder("modelpool.worker.artifact.cache.bytes", cache, value -> (double) value.getUsedBytes())
+                .register(registry);
+    }
+
+    public void close() {
+        List.copyOf(demands.values()).forEach(Demand::cancelWork);
+        verifier.close();
+        try {
+            cache.close();
+        } catch (IOException e) {
+            LOG.warn("cannot close the artifact cache: {}", e.toString());
+        }
+    }
+
+    /** The leases on one digest. A cached file is verified again for each new lease. */
+    private final class Demand {
+        private final ApprovedArtifact artifact;
+        private final List<CompletableFuture<Path>> leases = new ArrayList<>();
+        private Priority priority = Priority.STANDARD;
+        private @Nullable CacheCheck check;
+        private @Nullable Fetch fetch;
+
+        Demand(ApprovedArtifact artifact) {
+            this.artifact = artifact;
+        }
+
+        void addLease(CompletableFuture<Path> lease, Priority leasePriority) {
+            leases.add(lease);
+            priority = leasePriority;
+            CacheEntry entry = cache.findEntry(artifact.getDigest());
+            if (fetch != null) {
+                fetch.raisePriority(leasePriority);
+            } else if (entry == null) {
+                startFetch();
+            } else if (check == null) {
+                check = new CacheCheck(loop, verifier, entry, damage -> onChecked(entry, damage));
+                check.startCheck(artifact);
+            }
+        }
+
+        private void onChecked(CacheEntry entry, @Nullable String damage) {
+            check = null;
+            if (damage == null) {
+                metrics.cacheHitCount++;
+                completeLeases(entry);
+            } else {
+                LOG.warn("the cached copy of {} is corrupt and is fetched again: {}", artifact.getDigest(), damage);
+                metrics.corruptFileCount++;
+                cache.removeEntry(entry);
+                startFetch();
+            }
+        }
+
+        private void startFetch() {
+            long startNanos = loop.getNanos();
+            CacheEntry entry;
+            try {
+                entry = cache.createEntry(artifact.getDigest(), artifact.getSizeBytes());
+            } catch (IOException e) {
+                failLeases(String.valueOf(e.getMessage()));
+                return;
+            }
+            fetch = new Fetch(downloader, artifact, priority, entry, failure -> {
+                fetch = null;
+                if (failure != null) {
+                    cache.removeEntry(entry);
+                    failLeases(failure);
+                    return;
+                }
+                long elapsedNanos = loop.getNanos() - startNanos;
+                metrics.fetchCount++;
+                metrics.fetchNanos += elapsedNanos;
+                completeLeases(entry);
+                tracker.accept(TrackerRequest.newBuilder()
+                        .addCachedDigests(artifact.getDigest())
+                        .build());
+                LOG.info(
+                        "fetched {} ({} bytes) in {} ms",
+                        artifact.getDigest(),
+                        artifact.getSizeBytes(),
+                        elapsedNanos / 1_000_000);
+            });
+            downloader.startFetch(fetch);
+        }
+
+        private void completeLeases(CacheEntry entry) {
+            List.copyOf(leases).forEach(lease -> lease.complete(entry.getFile()));
+            cache.markUsed(entry);
+        }
+
+        private void failLeases(String cause) {
+            metrics.failedFetchCount++;
+            OperationFailedException failure =
+                    new OperationFailedException("cannot fetch " + artifact.getDigest() + ": " + cause);
+            leases.removeIf(lease -> lease.completeExceptionally(failure));
+            if (leases.isEmpty()) {
+                endDemand();
+            }
+        }
+
+        void cancelWork() {
+            if (check != null) {
+                check.cancel();
+            }
+            if (fetch != null) {
+                fetch.cancel();
+            }
+        }
+
+        void endDemand() {
+            cancelWork();
+            demands.remove(artifact.getDigest());
+            CacheEntry entry = cache.findEntry(artifact.getDigest());
+            if (entry != null && entry.isComplete() && !entry.isDamaged() && settings.cacheEnabled()) {
+                cache.markUsed(entry);
+            } else if (entry != null) {
+                cache.removeEntry(entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package com.dinvale.modelpool.artifact;
+
+import static org.assertj.core.api.Assertions.*;
+
+import com.dinvale.modelpool.api.*;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.transport.Security;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.*;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.*;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.*;
+import org.junit.jupiter.api.*;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StoreNodeTest {
+    private static final int SIZE = 1_000_000;
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+    private TransferFleet fleet;
+    private ApprovedArtifact artifact;
+    private String path;
+
+    @BeforeEach
+    void startFleet(@TempDir Path directory) throws IOException {
+        fleet = new TransferFleet(directory, 10 * SIZE);
+        artifact = fleet.pushArtifact(SIZE, 1);
+        path = "/v1/artifacts/" + artifact.getDigest();
+    }
+
+    @AfterEach
+    void closeFleet() {
+        http.shutdownNow();
+        fleet.close();
+    }
+
+    private HttpRequest.Builder createRequest(String target) {
+        return HttpRequest.newBuilder(URI.create(fleet.location.url() + target));
+    }
+
+    private HttpResponse<byte[]> sendRequest(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .join();
+    }
+
+    @Test
+    void digestIsTheSha256OfTheFileAndSurvivesARestart() throws IOException {
+        byte[] content = Files.readAllBytes(fleet.directory.resolve("input-1"));
+        assertThat(artifact.getDigest())
+                .isEqualTo(Digests.formatDigest(Digests.createSha256().digest(content)));
+        fleet.stopStore();
+        assertThatThrownBy(() -> fleet.client.findArtifact(artifact.getDigest()))
+                .hasMessageContaining("no reply from the store");
+        fleet.startStore();
+        assertThat(fleet.client.findArtifact(artifact.getDigest())).contains(artifact);
+        assertThat(fleet.client.findArtifact("sha256:" + "0".repeat(64))).isEmpty();
+        assertThat(sendRequest(createRequest(path)).body()).isEqualTo(content);
+    }
+
+    @Test
+    void servesRangesAndCountsBytesPerDigest() throws IOException {
+        byte[] content = Files.readAllBytes(fleet.directory.resolve("input-1"));
+        assertThat(sendRequest(createRequest(path).header("Range", "bytes=10-19"))
+                        .body())
+                .isEqualTo(Arrays.copyOfRange(content, 10, 20));
+        assertThat(sendRequest(createRequest(path).header("Range", "bytes=999995-"))
+                        .body())
+                .hasSize(5);
+        for (String range : List.of("bytes=1000000-", "bytes=9-3", "lines=1-2")) {
+            assertThat(sendRequest(createRequest(path).header("Range", range)).statusCode())
+                    .isEqualTo(416);
+        }
+        assertThat(sendRequest(createRequest("/v1/artifacts/latest")).statusCode())
+                .isEqualTo(400);
+        assertThat(sendRequest(createRequest("/metrics")).body())
+                .asString(StandardCharsets.UTF_8)
+                .contains("modelpool_store_sent_bytes_total{digest=\"" + artifact.getDigest() + "\"} 15.0");
+    }
+
+    @Test
+    void capCoversAllConnectionsTogether() {
+        long startNanos = System.nanoTime();
+        Collections.nCopies(4, path).stream()
+                .map(target -> http.sendAsync(createRequest(target).build(), HttpResponse.BodyHandlers.discarding()))
+                .toList()
+                .forEach(response -> assertThat(response.join().statusCode()).isEqualTo(200));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(375));
+    }
+
+    @Test
+    void writesNeedTheToken() throws IOException {
+        Path file = fleet.writeFile(8 * SIZE, 2);
+        for (String token : Arrays.asList(null, "wrong")) {
+            try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, token)) {
+                assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");
+                assertThatThrownBy(() -> store.deleteArtifact(artifact.getDigest(), Duration.ZERO))
+                        .hasMessageContaining("401");
+            }
+        }
+        assertThat(fleet.client.listArtifacts()).hasSize(1);
+    }
+
+    @Test
+    void wrongOrAbandonedUploadChangesNothing() throws IOException {
+        HttpResponse<byte[]> response = sendRequest(createRequest(path)
+                .header("Authorization", "Bearer " + TransferFleet.TOKEN)
+                .PUT(HttpRequest.BodyPublishers.ofString("other")));
+        assertThat(response.statusCode()).isEqualTo(400);
+        Path uploads = fleet.directory.resolve("store/v1/uploads");
+        try (Socket socket = new Socket("127.0.0.1", fleet.location.url().getPort())) {
+            socket.getOutputStream()
+                    .write(("PUT " + path + " HTTP/1.1\r\nAuthorization: Bearer " + TransferFleet.TOKEN
+                                    + "\r\nContent-Length: 9\r\n\r\nhalf")
+                            .getBytes(StandardCharsets.UTF_8));
+            TransferFleet.waitUntil(() -> uploads.toFile().list().length > 0);
+        }
+        TransferFleet.waitUntil(() -> uploads.toFile().list().length == 0);
+        fleet.client.verifyArtifact(artifact.getDigest());
+    }
+
+    @Test
+    void verifyFindsDamageAndPushRepairsIt() {
+        TransferFleet.corruptFile(fleet.getStoredFile(artifact), SIZE);
+        assertThatThrownBy(() -> fleet.client.verifyArtifact(artifact.getDigest()))
+                .hasMessageContaining("the stored content has digest");
+        fleet.client.pushFile(fleet.directory.resolve("input-1"));
+        fleet.client.verifyArtifact(artifact.getDigest());
+    }
+
+    @Test
+    void lookupForApprovalBlocksADeletionThatWasAlreadyDecided() throws IOException {
+        Path manifest = Path.of(fleet.getStoredFile(artifact) + ".manifest");
+        FileTime longAgo = FileTime.from(Instant.now().minus(Duration.ofDays(2)));
+        Files.setLastModifiedTime(manifest, longAgo);
+        assertThat(fleet.client.listArtifacts().getFirst().idleSeconds()).isGreaterThan(86_400);
+        fleet.client.findArtifact(artifact.getDigest());
+        assertThat(fleet.client.deleteArtifact(artifact.getDigest(), Duration.ofHours(1)))
+                .isFalse();
+
+        Files.setLastModifiedTime(manifest, longAgo);
+        assertThat(fleet.client.deleteArtifact(artifact.getDigest(), Duration.ofHours(1)))
+                .isTrue();
+        assertThat(fleet.client.findArtifact(artifact.getDigest())).isEmpty();
+    }
+
+    @Test
+    void refusesFilesThatCannotBeArtifacts() throws IOException {
+        for (Path file : List.of(fleet.writeFile(0, 3), fleet.directory, fleet.directory.resolve("absent"))) {
+            assertThatThrownBy(() -> fleet.client.pushFile(file))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContaining(file.toString());
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package com.dinvale.modelpool.artifact;
+
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.core.transfer.Tracker;
+import com.dinvale.modelpool.transport.*;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.*;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** A store, a tracker and workers' artifact services in one process, on real sockets and files. */
+final class TransferFleet implements AutoCloseable {
+    static final String TOKEN = "test-token";
+
+    final NodeLoop loop = new NodeLoop("fleet");
+    final List<Worker> workers = new CopyOnWriteArrayList<>();
+    final Path directory;
+    final ArtifactStore client;
+    StoreLocation location;
+    private final long storeBytesPerSecond;
+    private final int storePort;
+    private StoreNode store;
+    private Tracker tracker;
+
+    TransferFleet(Path directory, long storeBytesPerSecond) {
+        this.directory = directory;
+        this.storeBytesPerSecond = storeBytesPerSecond;
+        SecretFiles.writeSecret(directory.resolve("token"), TOKEN);
+        store = createStore(0);
+        storePort = store.getPort();
+        location = StoreLocation.parseLocation("http://127.0.0.1:" + storePort);
+        client = ArtifactStore.open(location, Security.LOOPBACK, TOKEN);
+        startLeader();
+    }
+
+    private StoreNode createStore(int port) {
+        return new StoreNode(
+                createNode("store", port, Security.LOOPBACK), directory.resolve("token"), storeBytesPerSecond);
+    }
+
+    NodeSettings createNode(String id, int port, Security security) {
+        return new NodeSettings(id, directory.resolve(id), "127.0.0.1", "127.0.0.1", port, security);
+    }
+
+    void stopStore() {
+        if (store != null) {
+            store.drainAndStop();
+            store = null;
+        }
+    }
+
+    void startStore() {
+        store = createStore(storePort);
+    }
+
+    void stopLeader() {
+        runOnLoop(() -> {
+            tracker.close();
+            tracker = null;
+            workers.forEach(worker -> worker.artifacts.onLeaderLost());
+        });
+    }
+
+    void startLeader() {
+        runOnLoop(() -> {
+            tracker = new Tracker(loop, new SplittableRandom());
+            workers.stream().filter(worker -> !worker.stopped).forEach(Worker::joinLeader);
+        });
+    }
+
+    void runOnLoop(Runnable task) {
+        loop.callAndWait(() -> {
+            task.run();
+            return true;
+        });
+    }
+
+    void waitForHolders(ApprovedArtifact artifact, int count) {
+        waitUntil(() -> loop.callAndWait(
+                () -> tracker.getCachingWorkers(artifact.getDigest()).size() == count));
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                throw new AssertionError("the condition did not hold within 60 s");
+            }
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    Path writeFile(long sizeBytes, long seed) throws IOException {
+        Path file = directory.resolve("input-" + seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        byte[] block = new byte[1 << 20];
+        try (var output = Files.newOutputStream(file)) {
+            for (long remaining = sizeBytes; remaining > 0; remaining -= block.length) {
+                random.nextBytes(block);
+                output.write(block, 0, (int) Math.min(remaining, block.length));
+            }
+        }
+        return file;
+    }
+
+    ApprovedArtifact pushArtifact(long sizeBytes, long seed) throws IOException {
+        return client.pushFile(writeFile(sizeBytes, seed));
+    }
+
+    Path getStoredFile(ApprovedArtifact artifact) {
+        return directory.resolve("store/v1/sha256").resolve(artifact.getDigest().substring(7));
+    }
+
+    /** Overwrites 8 bytes at every multiple of {@code stride}. */
+    static void corruptFile(Path file, long stride) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            for (long offset = 0; offset + 8 <= channel.size(); offset += stride) {
+                channel.write(ByteBuffer.allocate(8), offset);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    TransferSettings createSettings(TransferScheme scheme, long bytesPerSecond, long cacheBytes) {
+        return new TransferSettings(location, 0, bytesPerSecond, scheme, cacheBytes, true, true, true);
+    }
+
+    Worker addWorker(TransferScheme scheme, long bytesPerSecond) {
+        return addWorker(
+                "worker-" + workers.size(), createSettings(scheme, bytesPerSecond, Long.MAX_VALUE), Security.LOOPBACK);
+    }
+
+    Worker addWorker(String id, TransferSettings settings, Security security) {
+        Worker worker = new Worker(createNode(id, 0, security), settings);
+        runOnLoop(() -> {
+            workers.add(worker);
+            worker.joinLeader();
+        });
+        return worker;
+    }
+
+    double sumCounters(String name, String... tags) {
+        return workers.stream()
+                .mapToDouble(worker -> worker.readCounter(name, tags))
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        workers.parallelStream().forEach(Worker::stop);
+        client.close();
+        stopStore();
+        loop.close();
+    }
+
+    final class Worker {
+        private final NodeSettings node;
+        private final WorkerArtifacts artifacts;
+        private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+        private final CompletableFuture<Executor> transferLoop = new CompletableFuture<>();
+        private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+        private volatile long silentFromNanos = Long.MAX_VALUE;
+        private volatile boolean stopped;
+
+        Worker(NodeSettings node, TransferSettings settings) {
+            this.node = node;
+            artifacts = new WorkerArtifacts(
+                    node,
+                    settings,
+                    loop,
+                    request -> {
+                        if (tracker != null && !stopped) {
+                            tracker.onRequest(node.id(), request);
+                        }
+                    },
+                    () -> transferLoop.complete(ThreadExecutorMap.currentExecutor()));
+            artifacts.bindTo(meters);
+        }
+
+        private void joinLeader() {
+            if (tracker != null) {
+                tracker.addWorker(
+                        node.id(),
+                        artifacts.getAdvertisedAddress().toString(),
+                        () -> System.nanoTime() < silentFromNanos,
+                        artifacts::onTrackerReply);
+                artifacts.onLeaderSession();
+            }
+        }
+
+        int getPort() {
+            return artifacts.getAdvertisedAddress().port();
+        }
+
+        ArtifactLease acquire(ApprovedArtifact artifact, Priority priority) {
+            return loop.callAndWait(() -> artifacts.acquire(artifact, priority));
+        }
+
+        /** Acquires the artifact and waits for its file. */
+        ArtifactLease load(ApprovedArtifact artifact) {
+            ArtifactLease lease = acquire(artifact, Priority.STANDARD);
+            lease.getFile().orTimeout(60, TimeUnit.SECONDS).join();
+            return lease;
+        }
+
+        void release(ArtifactLease lease) {
+            runOnLoop(lease::release);
+        }
+
+        Path getCachedFile(ApprovedArtifact artifact, String suffix) {
+            return node.dataDirectory()
+                    .resolve("artifacts/v1")
+                    .resolve(artifact.getDigest().substring(7) + suffix);
+        }
+
+        double readCounter(String name, String... tags) {
+            return meters.get("modelpool.worker.artifact." + name).tags(tags).functionCounters().stream()
+                    .mapToDouble(FunctionCounter::count)
+                    .sum();
+        }
+
+        /** Freezes the transfer loop until {@link #stop}. The tracker notices as late as a leader would. */
+        void pause() {
+            silentFromNanos = System.nanoTime() + 600_000_000;
+            transferLoop.join().execute(resumed::join);
+        }
+
+        void stop() {
+            if (!stopped) {
+                stopped = true;
+                runOnLoop(() -> {
+                    if (tracker != null) {
+                        tracker.removeWorker(node.id());
+                    }
+                });
+                resumed.complete(null);
+                artifacts.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.dinvale.modelpool.core.transfer;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which chunks of one artifact to request next. A chunk that it has handed out is not chosen again. */
+public final class ChunkPicker {
+    private static final int RAREST_CANDIDATES = 4;
+
+    private final int chunkCount;
+    private final BitSet unassigned = new BitSet();
+
+    /** Consecutive chunks. */
+    public record Range(int firstIndex, int count) {}
+
+    public ChunkPicker(int chunkCount) {
+        this.chunkCount = chunkCount;
+        unassigned.set(0, chunkCount);
+    }
+
+    /** Picks in file order, which a source that is itself fetching in that order can serve soonest. */
+    public @Nullable Range pickInOrder(int maxCount) {
+        int first = unassigned.nextSetBit(0);
+        return first < 0 ? null : assignRange(first, Math.min(maxCount, unassigned.nextClearBit(first) - first));
+    }
+
+    /**
+     * Picks, from a few random chunks, the one that the fewest peers have, so that peers have something to trade.
+     *
+     * @param offered what the source has; null for everything
+     */
+    public @Nullable Range pickRare(@Nullable BitSet offered, List<BitSet> peerChunks, RandomGenerator random) {
+        BitSet candidates = (BitSet) unassigned.clone();
+        if (offered != null) {
+            candidates.and(offered);
+        }
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        int best = -1;
+        int bestHolderCount = Integer.MAX_VALUE;
+        for (int attempt = 0; attempt < RAREST_CANDIDATES; attempt++) {
+            int index = candidates.nextSetBit(random.nextInt(chunkCount));
+            index = index >= 0 ? index : candidates.nextSetBit(0);
+            int holderCount = 0;
+            for (BitSet chunks : peerChunks) {
+                holderCount += chunks.get(index) ? 1 : 0;
+            }
+            if (holderCount < bestHolderCount) {
+                best = index;
+                bestHolderCount = holderCount;
+            }
+        }
+        return assignRange(best, 1);
+    }
+
+    private Range assignRange(int first, int count) {
+        unassigned.clear(first, first + count);
+        return new Range(first, count);
+    }
+
+    /** Takes back chunks that their source did not deliver. */
+    public void returnChunks(BitSet chunks) {
+        unassigned.or(chunks);
+    }
+}

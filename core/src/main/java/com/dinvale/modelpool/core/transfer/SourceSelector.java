@@ -1,0 +1,132 @@
+package com.dinvale.modelpool.core.transfer;
+
+import com.dinvale.modelpool.core.transfer.Tracker.Holders;
+import com.dinvale.modelpool.core.transfer.Tracker.Peer;
+import java.util.*;
+import java.util.stream.Stream;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
+final class SourceSelector {
+    private static final int SPARE_PEERS = 2;
+    // Costs in forwarding hops. A second upload halves the rate of two whole chains, so only a very long chain
+    // branches.
+    private static final int UPLOAD_COST = 512;
+    private static final int OTHER_FETCH_COST = 32;
+
+    private final TrackedFetch fetch;
+    private final Holders holders;
+    private final RandomGenerator random;
+    private final List<Peer> seeds = new ArrayList<>();
+    private final List<Peer> fetchers = new ArrayList<>();
+
+    SourceSelector(TrackedFetch fetch, Holders holders, long nowNanos, RandomGenerator random) {
+        this.fetch = fetch;
+        this.holders = holders;
+        this.random = random;
+        for (Peer peer : holders.complete().values()) {
+            if (isEligible(peer, nowNanos)) {
+                seeds.add(peer);
+            }
+        }
+        for (TrackedFetch other : holders.fetches().values()) {
+            if (!other.equals(fetch) && isEligible(other.worker, nowNanos)) {
+                fetchers.add(other.worker);
+            }
+        }
+    }
+
+    private boolean isEligible(Peer peer, long nowNanos) {
+        return peer.isUsable(nowNanos) && !fetch.excludedPeers.contains(peer.address);
+    }
+
+    int getDepth(Peer peer) {
+        TrackedFetch other = holders.fetches().get(peer.address);
+        return other == null ? 0 : other.depth;
+    }
+
+    /** Returns the nearest peer whose upload link is free, never one that gets its chunks through this fetch. */
+    @Nullable
+    Peer selectChainParent(boolean repeated) {
+        Set<String> descendants = repeated || fetch.worker.getUploadCount() > 0 ? findDescendants() : Set.of();
+        Peer best = null;
+        int bestCost = Integer.MAX_VALUE;
+        for (List<Peer> candidates : List.of(seeds, fetchers)) {
+            for (Peer peer : candidates) {
+                int otherFetchCount = peer.fetches.containsKey(fetch.digest) ? peer.fetches.size() - 1 : 0;
+                int cost = UPLOAD_COST * peer.getUploadCount() + OTHER_FETCH_COST * otherFetchCount + getDepth(peer);
+                if (cost < bestCost && !descendants.contains(peer.address)) {
+                    best = peer;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    private Set<String> findDescendants() {
+        Map<String, List<String>> children = new HashMap<>();
+        holders.fetches()
+                .forEach((address, other) ->
+                        other.peers.forEach(parent -> children.computeIfAbsent(parent, unused -> new ArrayList<>())
+                                .add(address)));
+        Set<String> descendants = new HashSet<>();
+        Deque<String> pending = new ArrayDeque<>(List.of(fetch.worker.address));
+        while (!pending.isEmpty()) {
+            children.getOrDefault(pending.remove(), List.of()).stream()
+                    .filter(descendants::add)
+                    .forEach(pending::add);
+        }
+        return descendants;
+    }
+
+    /** Returns whether some usable worker has the whole artifact or reads it from the store. */
+    boolean hasOrigin() {
+        return !listOrigins().isEmpty();
+    }
+
+    private List<Peer> listOrigins() {
+        return !seeds.isEmpty()
+                ? seeds
+                : fetchers.stream()
+                        .filter(peer -> Objects.requireNonNull(peer.fetches.get(fetch.digest)).readsStore)
+                        .toList();
+    }
+
+    /** Returns those of {@code addresses} that may still serve this fetch. */
+    List<String> filterEligible(List<String> addresses) {
+        return Stream.concat(seeds.stream(), fetchers.stream()).map(peer -> peer.address).filter(addresses::contains).toList();
+    }
+
+    /** Returns the origin, or else any peer, with the fewest uploads, if it has fewer than {@code uploadLimit}. */
+    @Nullable
+    Peer selectIdlePeer(boolean originOnly, int uploadLimit) {
+        return (originOnly ? listOrigins().stream() : fetchers.stream())
+                .filter(peer -> peer.getUploadCount() < uploadLimit && !fetch.peers.contains(peer.address))
+                .min(Comparator.comparingInt(Peer::getUploadCount))
+                .orElse(null);
+    }
+
+    /** Returns a random other member of the swarm that could fetch from this one, or null if the draw was not one. */
+    @Nullable
+    TrackedFetch drawSwarmMember() {
+        TrackedFetch other = fetchers.isEmpty() ? null : holders.fetches().get(fetchers.get(random.nextInt(fetchers.size())).address);
+        return other != null
+                        && other.scheme == fetch.scheme
+                        && !other.readsStore
+                        && !other.peers.contains(fetch.worker.address)
+                        && !other.excludedPeers.contains(fetch.worker.address)
+                ? other
+                : null;
+    }
+
+    List<String> selectSpares() {
+        return seeds.isEmpty()
+                ? List.of()
+                : random.ints(SPARE_PEERS, 0, seeds.size())
+                        .distinct()
+                        .mapToObj(index -> seeds.get(index).address)
+                        .toList();
+    }
+}

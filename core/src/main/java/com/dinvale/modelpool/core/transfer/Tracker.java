@@ -1,0 +1,293 @@
+package com.dinvale.modelpool.core.transfer;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import java.util.*;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The leader's view of which workers have or fetch each artifact. It gives every fetch its sources: peers where there are
+ * any, and otherwise a permit to read the store. Its state is only advice, which a new leader learns from the workers.
+ */
+public final class Tracker implements AutoCloseable {
+    /** Enough readers to fill a store's link; more only make each of them finish later. Critical fetches never wait. */
+    static final int STORE_PERMITS = 16;
+    /** A store may be much faster than the readers' links, so no fetch waits longer than this. */
+    static final long MAX_PERMIT_WAIT_NANOS = 2_000_000_000;
+
+    private static final int SWARM_DEGREE = 4;
+private static final long SUSPICION_NANOS = 2_000_000_000;
+    private static final long PERMIT_CHECK_NANOS = 100_000_000;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Scheduler.Timer permitTimer;
+    private final Map<String, Peer> peersById = new HashMap<>();
+    private final Map<String, Peer> peersByAddress = new HashMap<>();
+    private final Map<String, Holders> holdersByDigest = new HashMap<>();
+    private final Map<String, Integer> uploadCounts = new HashMap<>();
+    private final Set<TrackedFetch> storeReaders = new LinkedHashSet<>();
+    private final List<TrackedFetch> permitQueue = new ArrayList<>();
+
+    /** A connected worker. */
+    final class Peer {
+        final String id;
+        final String address;
+        final Map<String, TrackedFetch> fetches = new LinkedHashMap<>();
+        private final Set<String> cachedDigests = new LinkedHashSet<>();
+        private final BooleanSupplier responsive;
+        private final Consumer<TrackerReply> sender;
+        private long suspectedUntilNanos = scheduler.getNanos();
+
+        private Peer(String id, String address, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
+            this.id = id;
+            this.address = address;
+            this.responsive = responsive;
+            this.sender = sender;
+        }
+
+        boolean isUsable(long nowNanos) {
+            return nowNanos - suspectedUntilNanos >= 0 && responsive.getAsBoolean();
+        }
+
+        int getUploadCount() {
+            return uploadCounts.getOrDefault(address, 0);
+        }
+    }
+
+    /** The workers that have one artifact, by id, and its fetches, by their worker's address. */
+    record Holders(Map<String, Peer> complete, Map<String, TrackedFetch> fetches) {}
+
+    public Tracker(Scheduler scheduler, RandomGenerator random) {
+        this.scheduler = scheduler;
+        this.random = random;
+        permitTimer = scheduler.scheduleRepeating(PERMIT_CHECK_NANOS, this::grantPermits);
+    }
+
+    /** {@code responsive} tells whether the worker has been heard from recently. */
+    public void addWorker(
+            String id, String artifactAddress, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
+        removeWorker(id);
+        Peer previous = peersByAddress.get(artifactAddress);
+        if (previous != null) {
+            removeWorker(previous.id);
+        }
+        Peer peer = new Peer(id, artifactAddress, responsive, sender);
+        peersById.put(id, peer);
+        peersByAddress.put(artifactAddress, peer);
+    }
+
+    public void removeWorker(String id) {
+        Peer peer = peersById.remove(id);
+        if (peer != null) {
+            peersByAddress.remove(peer.address);
+            List.copyOf(peer.fetches.keySet()).forEach(digest -> dropDigest(peer, digest));
+            List.copyOf(peer.cachedDigests).forEach(digest -> dropDigest(peer, digest));
+        }
+    }
+
+    /** Returns the ids of the workers that have the whole artifact on disk, as a read-only view. */
+    public Set<String> getCachingWorkers(String digest) {
+        Holders holders = holdersByDigest.get(digest);
+        return holders == null ? Set.of() : Collections.unmodifiableSet(holders.complete.keySet());
+    }
+
+    public void onRequest(String workerId, TrackerRequest request) {
+        Peer peer = peersById.get(workerId);
+        if (peer == null) {
+            return;
+        }
+        request.getDroppedDigestsList().forEach(digest -> dropDigest(peer, digest));
+        for (String digest : request.getCachedDigestsList()) {
+            dropDigest(peer, digest);
+            peer.cachedDigests.add(digest);
+            getHolders(digest).complete.put(peer.id, peer);
+        }
+        request.getFetchesList().forEach(fetch -> onSourceRequest(peer, fetch));
+        grantPermits();
+    }
+
+    private Holders getHolders(String digest) {
+        return holdersByDigest.computeIfAbsent(
+                digest, unused -> new Holders(new LinkedHashMap<>(), new LinkedHashMap<>()));
+    }
+
+    private void dropDigest(Peer peer, String digest) {
+        Holders holders = getHolders(digest);
+        TrackedFetch fetch = peer.fetches.remove(digest);
+        if (fetch != null) {
+            clearSources(fetch);
+            holders.fetches.remove(peer.address);
+        }
+        peer.cachedDigests.remove(digest);
+        holders.complete.remove(peer.id);
+        if (holders.complete.isEmpty() && holders.fetches.isEmpty()) {
+            holdersByDigest.remove(digest);
+        }
+    }
+
+    private void onSourceRequest(Peer peer, SourceRequest request) {
+        TrackedFetch fetch = peer.fetches.get(request.getDigest());
+        boolean repeated = fetch != null;
+        if (fetch == null) {
+            dropDigest(peer, request.getDigest());
+            fetch = new TrackedFetch(peer, request, scheduler.getNanos());
+            peer.fetches.put(request.getDigest(), fetch);
+            getHolders(request.getDigest()).fetches.put(peer.address, fetch);
+        }
+        if (request.getStoreFailed()) {
+            fetch.excludedPeers.clear();
+        }
+        for (String address : request.getFailedPeersList()) {
+            fetch.excludedPeers.add(address);
+            suspectPeer(address);
+        }
+        if (request.getCurrentPeersCount() > 0) {
+            clearSources(fetch);
+            for (String address : request.getCurrentPeersList()) {
+                addSource(fetch, address);
+            }
+        } else {
+            planSources(fetch, repeated);
+        }
+    }
+
+    /** Keeps new fetches away from a peer for a while, and frees the link of the source from which it fetched. */
+    private void suspectPeer(String address) {
+        Peer peer = peersByAddress.get(address);
+        if (peer != null) {
+            peer.suspectedUntilNanos = scheduler.getNanos() + SUSPICION_NANOS;
+            peer.fetches.values().forEach(this::releaseUploads);
+        }
+    }
+
+    private void releaseUploads(TrackedFetch fetch) {
+        fetch.countedPeers.forEach(this::releaseUpload);
+        fetch.countedPeers.clear();
+    }
+
+    private void clearSources(TrackedFetch fetch) {
+        releaseUploads(fetch);
+        fetch.peers.clear();
+        fetch.readsStore = false;
+        storeReaders.remove(fetch);
+        permitQueue.remove(fetch);
+    }
+
+    private void addSource(TrackedFetch fetch, String address) {
+        fetch.peers.add(address);
+        fetch.countedPeers.add(address);
+        uploadCounts.merge(address, 1, Integer::sum);
+    }
+
+    private void planSources(TrackedFetch fetch, boolean repeated) {
+        List<String> previousPeers = List.copyOf(fetch.peers);
+        boolean hadPermit = storeReaders.contains(fetch);
+        clearSources(fetch);
+        Holders holders = getHolders(fetch.digest);
+        SourceSelector selector = new SourceSelector(fetch, holders, scheduler.getNanos(), random);
+        if (fetch.scheme == TransferScheme.SWARM) {
+            planSwarmSources(fetch, selector, previousPeers, repeated);
+        } else {
+            Peer parent = selector.selectChainParent(repeated);
+            fetch.readsStore = parent == null;
+            if (parent != null) {
+                addSource(fetch, parent.address);
+            }
+            fetch.depth = parent == null ? 0 : selector.getDepth(parent) + 1;
+        }
+        fetch.sparePeers = selector.selectSpares();
+        if (fetch.readsStore) {
+            if (hadPermit || (permitQueue.isEmpty() && hasFreePermit())) {
+                storeReaders.add(fetch);
+            } else {
+                permitQueue.add(fetch);
+                permitQueue.sort(Comparator.comparingInt(queued -> queued.rank));
+            }
+        }
+        sendSources(fetch);
+    }
+
+    /**
+     * Keeps the swarm a random graph in which every member has equally many sources and uploads: a newcomer takes an
+     * origin's spare upload, or is inserted into a random connection.
+     */
+    private void planSwarmSources(TrackedFetch fetch, SourceSelector selector, List<String> previousPeers, boolean repeated) {
+        selector.filterEligible(previousPeers).stream().limit(2 * SWARM_DEGREE).forEach(address -> addSource(fetch, address));
+        fetch.readsStore = !selector.hasOrigin();
+        // A fetch that stalls although none of its peers failed may be cut off from every origin.
+        boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
+        Peer origin = selector.selectIdlePeer(true, stalled ? Integer.MAX_VALUE : SWARM_DEGREE);
+        if (origin != null) {
+            addSource(fetch, origin.address);
+        }
+        for (int attempt = 0; !repeated && attempt < 4 * SWARM_DEGREE && fetch.peers.size() < SWARM_DEGREE; attempt++) {
+            TrackedFetch other = selector.drawSwarmMember();
+            if (other == null || fetch.worker.getUploadCount() >= SWARM_DEGREE) {
+                continue;
+            }
+            if (other.peers.size() >= SWARM_DEGREE) {
+                String upstream = other.peers.get(random.nextInt(other.peers.size()));
+                if (fetch.peers.contains(upstream)) {
+                    continue;
+                }
+                other.peers.remove(upstream);
+                if (other.countedPeers.remove(upstream)) {
+                    releaseUpload(upstream);
+                }
+                addSource(fetch, upstream);
+            }
+            addSource(other, fetch.worker.address);
+            sendSources(other);
+        }
+        while (fetch.peers.size() < SWARM_DEGREE) {
+            Peer peer = selector.selectIdlePeer(false, Integer.MAX_VALUE);
+            peer = peer != null ? peer : selector.selectIdlePeer(true, Integer.MAX_VALUE);
+            if (peer == null) {
+                return;
+            }
+            addSource(fetch, peer.address);
+        }
+    }
+
+    private void releaseUpload(String address) {
+        uploadCounts.computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
+    }
+
+    private boolean hasFreePermit() {
+        long nowNanos = scheduler.getNanos();
+        return storeReaders.stream()
+                        .filter(reader -> reader.worker.isUsable(nowNanos))
+                        .limit(STORE_PERMITS)
+                        .count()
+                < STORE_PERMITS;
+    }
+
+    private void grantPermits() {
+        boolean free = !permitQueue.isEmpty() && hasFreePermit();
+        for (TrackedFetch fetch : List.copyOf(permitQueue)) {
+            if (free || fetch.rank == 0 || scheduler.getNanos() - fetch.startNanos >= MAX_PERMIT_WAIT_NANOS) {
+                permitQueue.remove(fetch);
+                storeReaders.add(fetch);
+                sendSources(fetch);
+                free = hasFreePermit();
+            }
+        }
+    }
+
+    private void sendSources(TrackedFetch fetch) {
+        fetch.worker.sender.accept(TrackerReply.newBuilder()
+                .setDigest(fetch.digest)
+                .addAllPeers(fetch.peers)
+                .setStorePermitted(storeReaders.contains(fetch))
+                .addAllSparePeers(fetch.sparePeers)
+                .build());
+    }
+
+    @Override
+    public void close() {
+        permitTimer.cancel();
+    }
+}
