@@ -9,6 +9,7 @@ import com.dinvale.modelpool.artifact.store.StoreNode;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
@@ -170,7 +171,7 @@ class PeerTransferTest {
     void malformedConnectionIsClosedAndHarmsNoOther() throws IOException {
         Worker seed = fleet.addWorker(TransferScheme.CHAIN, 0);
         seed.load(artifact);
-        try (Socket socket = new Socket("127.0.0.1", seed.getPort())) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), seed.getPort())) {
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }

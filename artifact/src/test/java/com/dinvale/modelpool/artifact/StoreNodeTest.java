@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.*;
@@ -115,7 +116,7 @@ class StoreNodeTest {
                 .PUT(HttpRequest.BodyPublishers.ofString("other")));
         assertThat(response.statusCode()).isEqualTo(400);
         Path uploads = fleet.directory.resolve("store/v1/uploads");
-        try (Socket socket = new Socket("127.0.0.1", fleet.location.url().getPort())) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
             socket.getOutputStream()
                     .write(("PUT " + path + " HTTP/1.1\r\nAuthorization: Bearer " + TransferFleet.TOKEN
                                     + "\r\nContent-Length: 9\r\n\r\nhalf")

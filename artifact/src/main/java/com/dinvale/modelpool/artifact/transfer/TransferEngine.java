@@ -74,7 +74,7 @@ public final class TransferEngine {
     }
 
     @SuppressWarnings("UndefinedEquals") // A lease is identified by its future.
-public void releaseArtifact(String digest, CompletableFuture<Path> lease) {
+    public void releaseArtifact(String digest, CompletableFuture<Path> lease) {
         Demand demand = demands.get(digest);
         if (demand != null && demand.leases.remove(lease) && demand.leases.isEmpty()) {
             demand.endDemand();

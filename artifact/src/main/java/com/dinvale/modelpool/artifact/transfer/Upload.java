@@ -162,7 +162,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
         if (entry == null || manifest == null || file == null || index < 0) {
             throw new IllegalStateException("no chunk can be sent");
         }
-        requested.remove((Integer) index);
+        requested.remove(Integer.valueOf(index));
         int length = manifest.getChunkLength(index);
         try {
             Object payload = FileSlices.createMessage(channel, file, manifest.getChunkOffset(index), length);

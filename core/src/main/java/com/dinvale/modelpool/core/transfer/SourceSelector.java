@@ -3,8 +3,8 @@ package com.dinvale.modelpool.core.transfer;
 import com.dinvale.modelpool.core.transfer.Tracker.Holders;
 import com.dinvale.modelpool.core.transfer.Tracker.Peer;
 import java.util.*;
-import java.util.stream.Stream;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
@@ -96,7 +96,10 @@ final class SourceSelector {
 
     /** Returns those of {@code addresses} that may still serve this fetch. */
     List<String> filterEligible(List<String> addresses) {
-        return Stream.concat(seeds.stream(), fetchers.stream()).map(peer -> peer.address).filter(addresses::contains).toList();
+        return Stream.concat(seeds.stream(), fetchers.stream())
+                .map(peer -> peer.address)
+                .filter(addresses::contains)
+                .toList();
     }
 
     /** Returns the origin, or else any peer, with the fewest uploads, if it has fewer than {@code uploadLimit}. */
@@ -111,7 +114,9 @@ final class SourceSelector {
     /** Returns a random other member of the swarm that could fetch from this one, or null if the draw was not one. */
     @Nullable
     TrackedFetch drawSwarmMember() {
-        TrackedFetch other = fetchers.isEmpty() ? null : holders.fetches().get(fetchers.get(random.nextInt(fetchers.size())).address);
+        TrackedFetch other = fetchers.isEmpty()
+                ? null
+                : holders.fetches().get(fetchers.get(random.nextInt(fetchers.size())).address);
         return other != null
                         && other.scheme == fetch.scheme
                         && !other.readsStore

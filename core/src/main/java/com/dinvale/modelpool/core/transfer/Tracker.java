@@ -18,7 +18,7 @@ public final class Tracker implements AutoCloseable {
     static final long MAX_PERMIT_WAIT_NANOS = 2_000_000_000;
 
     private static final int SWARM_DEGREE = 4;
-private static final long SUSPICION_NANOS = 2_000_000_000;
+    private static final long SUSPICION_NANOS = 2_000_000_000;
     private static final long PERMIT_CHECK_NANOS = 100_000_000;
 
     private final Scheduler scheduler;
@@ -214,8 +214,11 @@ private static final long SUSPICION_NANOS = 2_000_000_000;
      * Keeps the swarm a random graph in which every member has equally many sources and uploads: a newcomer takes an
      * origin's spare upload, or is inserted into a random connection.
      */
-    private void planSwarmSources(TrackedFetch fetch, SourceSelector selector, List<String> previousPeers, boolean repeated) {
-        selector.filterEligible(previousPeers).stream().limit(2 * SWARM_DEGREE).forEach(address -> addSource(fetch, address));
+    private void planSwarmSources(
+            TrackedFetch fetch, SourceSelector selector, List<String> previousPeers, boolean repeated) {
+        selector.filterEligible(previousPeers).stream()
+                .limit(2 * SWARM_DEGREE)
+                .forEach(address -> addSource(fetch, address));
         fetch.readsStore = !selector.hasOrigin();
         // A fetch that stalls although none of its peers failed may be cut off from every origin.
         boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
