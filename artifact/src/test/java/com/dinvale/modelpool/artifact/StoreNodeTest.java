@@ -116,7 +116,8 @@ class StoreNodeTest {
                 .PUT(HttpRequest.BodyPublishers.ofString("other")));
         assertThat(response.statusCode()).isEqualTo(400);
         Path uploads = fleet.directory.resolve("store/v1/uploads");
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
             socket.getOutputStream()
                     .write(("PUT " + path + " HTTP/1.1\r\nAuthorization: Bearer " + TransferFleet.TOKEN
                                     + "\r\nContent-Length: 9\r\n\r\nhalf")
