@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.bench.run;
 
+import java.util.stream.Stream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
@@ -163,7 +166,7 @@ public final class LocalRun {
                         null);
                 LoadGenerator load = startLoad(context, gateways)) {
             warmUp(context, load::takeProgress, () -> true, 0, 0);
-            context.startTask(new ResourceSampler(context, List::of)::runCpuSampling);
+            context.startTask(new ResourceSampler(context, List::of, true)::runCpuSampling);
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
             RunPhases.waitForTasks(List.of(load.getFinished()));
         }
@@ -192,21 +195,20 @@ public final class LocalRun {
                 });
             }
         } finally {
-            RunPhases.runUninterruptibly(() -> deleteClusterData(clusterDirectory));
+            RunPhases.runUninterruptibly(() -> deleteClusterData(clusterDirectory, directory));
         }
     }
 
-    /** Deletes a stopped cluster's directory, after moving its logs next to it. */
-    public static void deleteClusterData(Path clusterDirectory) {
+    /** Deletes a stopped cluster's directory, after moving its logs to {@code outputDirectory}. */
+    public static void deleteClusterData(Path clusterDirectory, Path outputDirectory) {
         if (ClusterManifest.existsIn(clusterDirectory)) {
             LocalCluster.stopCluster(ClusterManifest.readFrom(clusterDirectory));
         }
-        Path logs = clusterDirectory.resolve("logs");
-        if (!Files.exists(logs)
-                || logs.toFile()
-                        .renameTo(clusterDirectory.resolveSibling("logs").toFile())) {
-            Directories.deleteDirectory(clusterDirectory);
-        }
+        Path savedLogs = Directories.createDirectory(outputDirectory.resolve("logs"));
+try (Stream<Path> logs = Files.list(Directories.createDirectory(clusterDirectory.resolve("logs")))) {
+for (Path log : logs.toList()) { Files.move(log, savedLogs.resolve(log.getFileName())); }
+} catch (IOException e) { throw new UncheckedIOException("cannot move the logs to " + savedLogs + ": " + e, e); }
+Directories.deleteDirectory(clusterDirectory);
     }
 
     private void driveCluster(RunContext context, LocalCluster cluster) throws InterruptedException {
@@ -233,7 +235,7 @@ public final class LocalRun {
                         .forEach(node -> cluster.getProcesses().checkRunning(node.id())));
         double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
         Machine.pinGenerator(cpuSets);
-        ResourceSampler resources = new ResourceSampler(context, cluster.getProcesses()::getNodes);
+        ResourceSampler resources = new ResourceSampler(context, cluster.getProcesses()::getNodes, true);
         try (Gateways gateways = RunPhases.createGateways(cluster.getManifest());
                 LoadGenerator load = startLoad(context, gateways)) {
             context.startTask(pool::runReads);

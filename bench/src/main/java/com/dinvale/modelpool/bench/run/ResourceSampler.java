@@ -32,10 +32,11 @@ public final class ResourceSampler {
     private static final long MILLIS_PER_TICK = 10;
 
     private final RunContext context;
+private final boolean generatesLoad;
     private final Supplier<List<ClusterNode>> nodes;
     private final Map<Long, Long> ticksByPid = new HashMap<>();
 
-    public ResourceSampler(RunContext context, Supplier<List<ClusterNode>> nodes) {
+    public ResourceSampler(RunContext context, Supplier<List<ClusterNode>> nodes, boolean generatesLoad) { this.generatesLoad = generatesLoad;
         this.context = context;
         this.nodes = nodes;
     }
@@ -46,7 +47,7 @@ public final class ResourceSampler {
         for (int second = 0; ; second++) {
             clock.sleepUntil(clock.convertScenarioTime(second));
             Map<String, Long> millis = new HashMap<>();
-            millis.put("generator", readCpuMillis(ProcessHandle.current().pid()));
+            if (generatesLoad) { millis.put("generator", readCpuMillis(ProcessHandle.current().pid())); }
             nodes.get()
                     .forEach(node -> millis.merge(
                             node.hasRole(NodeRole.WORKER) ? node.role() : node.id(),

@@ -22,7 +22,9 @@ public final class RunContext implements AutoCloseable {
     private final ExecutorService tasks = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("bench-task").daemon().factory());
 
-    public interface Task {
+    private volatile boolean failed;
+
+public interface Task {
         void runTask() throws InterruptedException;
     }
 
@@ -49,9 +51,10 @@ public final class RunContext implements AutoCloseable {
         return history;
     }
 
-    /** Prints {@code text} after the scenario's time. */
+    /** Prints {@code text}, unless it is empty, after the scenario's time. */
     public void printProgress(String text) {
-        long start = clock.getStartMicros();
+        if (text.isEmpty()) { return; }
+long start = clock.getStartMicros();
         long now = clock.readMicros();
         output.println((start == RunClock.NEVER
                         ? String.format(Locale.ROOT, "[%4d] ", now / RunClock.SECOND)
@@ -59,7 +62,9 @@ public final class RunContext implements AutoCloseable {
                 + text);
     }
 
-    public void recordError(String message) {
+    public boolean hasErrors() { return failed; }
+
+public void recordError(String message) { failed = true;
         history.addEvent(new HistoryEvent.RunError(clock.readMicros(), message));
         printProgress("ERROR " + message);
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.bench;
 
+import com.dinvale.modelpool.bench.host.ExternalFaults;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.report.Report;
@@ -30,9 +31,13 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the report as JSON.")
     boolean json;
 
+@Option(names = "--faults", paramLabel = "FILE", description = "Faults that were injected from outside, in the form of external-faults.json.")
+@Nullable Path faultsFile;
+
     @Override
     public Integer call() {
         History history = new History(paths);
+if (faultsFile != null) { history.addExternalEvents(ExternalFaults.readEvents(faultsFile, history)); }
         Report report = Reports.createReport(history);
         if (output != null) {
             Reports.writeReport(report, output);
