@@ -1,14 +1,14 @@
 package com.dinvale.modelpool.bench.host;
 
-import java.nio.channels.DatagramChannel;
-import java.net.SocketAddress;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.history.RunClock;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.util.Optional;
 
 /**
@@ -18,6 +18,7 @@ import java.util.Optional;
 record ClockComparison(long offsetMicros, long errorMicros) {
     /** A run's tag, the prober's time and the first host's time. */
     private static final int PACKET_BYTES = 24;
+
     private static final int PROBE_COUNT = 16;
     private static final int PROBE_TIMEOUT_MILLIS = 200;
 
@@ -43,13 +44,16 @@ record ClockComparison(long offsetMicros, long errorMicros) {
     static Optional<ClockComparison> measureOffset(InetSocketAddress firstHost, long runTag, RunClock clock) {
         ClockComparison best = null;
         try (DatagramSocket socket = new DatagramSocket()) {
-            
+
             socket.setSoTimeout(PROBE_TIMEOUT_MILLIS);
             ByteBuffer packet = ByteBuffer.allocate(PACKET_BYTES).putLong(0, runTag);
             for (int probe = 0; probe < PROBE_COUNT; probe++) {
-                socket.send(new DatagramPacket(packet.putLong(8, clock.readMicros()).array(), PACKET_BYTES, firstHost));
-socket.receive(new DatagramPacket(packet.array(), PACKET_BYTES));
-if (packet.getLong(0) != runTag) { break; }
+                socket.send(
+                        new DatagramPacket(packet.putLong(8, clock.readMicros()).array(), PACKET_BYTES, firstHost));
+                socket.receive(new DatagramPacket(packet.array(), PACKET_BYTES));
+                if (packet.getLong(0) != runTag) {
+                    break;
+                }
                 long errorMicros = (clock.readMicros() - packet.getLong(8)) / 2 + 1;
                 if (best == null || errorMicros < best.errorMicros) {
                     best = new ClockComparison(packet.getLong(16) - packet.getLong(8) - errorMicros, errorMicros + 1);

@@ -3,15 +3,15 @@ package com.dinvale.modelpool.bench.host;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.Json;
+import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.RunClock;
-import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.Field;
 import com.dinvale.modelpool.bench.scenario.ScenarioFile;
-import com.dinvale.modelpool.bench.scenario.Action;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -29,7 +29,9 @@ public final class ExternalFaults {
     private record Document(int formatVersion, long startAt, List<Entry> faults) {}
 
     static void writeFile(Path file, long startAtUnixS, List<Entry> entries) {
-        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, new Document(FORMAT_VERSION, startAtUnixS, entries));
+        Json.MAPPER
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(file, new Document(FORMAT_VERSION, startAtUnixS, entries));
     }
 
     public static List<HistoryEvent> readEvents(Path file, History history) {
@@ -40,14 +42,24 @@ public final class ExternalFaults {
             List<HistoryEvent> events = new ArrayList<>();
             for (Field fault : root.getChild("faults").getElements(0)) {
                 fault.checkKeys("action from_s until_s hosts nodes");
-                Action action = fault.getChild("action").readChoice(List.of(Action.KILL, Action.PAUSE, Action.PARTITION), Action::getLabel);
+                Action action = fault.getChild("action")
+                        .readChoice(List.of(Action.KILL, Action.PAUSE, Action.PARTITION), Action::getLabel);
                 double fromS = fault.getChild("from_s").readNumber(-MAX_SECONDS, MAX_SECONDS);
                 Double untilS = fault.getChild("until_s").findNumber(fromS, MAX_SECONDS);
                 for (Field node : fault.getChild("nodes").getElements(1)) {
-                    NodeRole role = ScenarioFile.FAULT_ROLES.stream().filter(candidate -> history.getWorkload().listNodeIds(candidate).contains(node.readString())).findFirst().orElseThrow(() -> node.createError("the id of a node in this run"));
-                    events.add(new HistoryEvent.FaultBegan(history.getStartMicros() + Math.round(fromS * RunClock.SECOND), action, role, node.readString()));
+                    NodeRole role = ScenarioFile.FAULT_ROLES.stream()
+                            .filter(candidate ->
+                                    history.getWorkload().listNodeIds(candidate).contains(node.readString()))
+                            .findFirst()
+                            .orElseThrow(() -> node.createError("the id of a node in this run"));
+                    events.add(new HistoryEvent.FaultBegan(
+                            history.getStartMicros() + Math.round(fromS * RunClock.SECOND),
+                            action,
+                            role,
+                            node.readString()));
                     if (untilS != null) {
-                        events.add(new HistoryEvent.FaultEnded(history.getStartMicros() + Math.round(untilS * RunClock.SECOND), node.readString()));
+                        events.add(new HistoryEvent.FaultEnded(
+                                history.getStartMicros() + Math.round(untilS * RunClock.SECOND), node.readString()));
                     }
                 }
             }

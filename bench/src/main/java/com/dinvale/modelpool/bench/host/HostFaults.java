@@ -1,23 +1,21 @@
 package com.dinvale.modelpool.bench.host;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.check.StatusView;
-import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.run.RunContext;
-import com.dinvale.modelpool.bench.run.VictimSelector;
 import com.dinvale.modelpool.bench.run.StatusSampler;
+import com.dinvale.modelpool.bench.run.VictimSelector;
 import com.dinvale.modelpool.bench.scenario.Action;
-import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.bench.scenario.Scenario;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.client.admin.AdminClient;
-import com.dinvale.modelpool.launcher.Polling;
 import com.dinvale.modelpool.launcher.NodeLocation;
+import com.dinvale.modelpool.launcher.Polling;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One host's view of the fault schedule. Every host draws the same victims from the seed and from the placement of the
@@ -39,14 +37,20 @@ final class HostFaults {
         faults = listFaults(context.getWorkload().getScenario());
         sampler = new StatusSampler(context, admin);
         if (faults.stream().anyMatch(fault -> fault.holding() != null)) {
-            Polling.waitUntil(Duration.ofSeconds(30), () -> "the pool's status, to choose the victims of faults", () -> sampler.fetchStatus().isPresent());
+            Polling.waitUntil(
+                    Duration.ofSeconds(30),
+                    () -> "the pool's status, to choose the victims of faults",
+                    () -> sampler.fetchStatus().isPresent());
         }
         placement = sampler.getLatest();
         selector = new VictimSelector(context.getWorkload());
     }
 
     static List<ScenarioEvent.Fault> listFaults(Scenario scenario) {
-        return scenario.events().stream().filter(ScenarioEvent.Fault.class::isInstance).map(ScenarioEvent.Fault.class::cast).toList();
+        return scenario.events().stream()
+                .filter(ScenarioEvent.Fault.class::isInstance)
+                .map(ScenarioEvent.Fault.class::cast)
+                .toList();
     }
 
     /** Reads the leader before each fault that prefers it. Only hosts with a controller need to. */
@@ -61,7 +65,8 @@ final class HostFaults {
 
     /** Returns the victims on all hosts. Must be called for every fault, in order. */
     List<String> selectVictims(ScenarioEvent.Fault fault) {
-        return selector.selectVictims(fault, fault.role() == NodeRole.CONTROLLER ? leaderSamples.getOrDefault(fault, placement) : placement);
+        return selector.selectVictims(
+                fault, fault.role() == NodeRole.CONTROLLER ? leaderSamples.getOrDefault(fault, placement) : placement);
     }
 
     /** Lists each partition with its victims' hosts, and with every node on those. */
@@ -72,8 +77,19 @@ final class HostFaults {
             List<String> victims = planner.selectVictims(fault, placement);
             Double durationS = fault.durationS();
             if (fault.action() == Action.PARTITION && !victims.isEmpty()) {
-                List<String> victimHosts = hosts.getLocations().stream().filter(location -> victims.contains(location.id())).map(NodeLocation::host).distinct().toList();
-                entries.add(new ExternalFaults.Entry(fault.action().getLabel(), fault.atS(), durationS == null ? null : fault.atS() + durationS, victimHosts, victimHosts.stream().flatMap(host -> hosts.listNodeIds(host).stream()).toList()));
+                List<String> victimHosts = hosts.getLocations().stream()
+                        .filter(location -> victims.contains(location.id()))
+                        .map(NodeLocation::host)
+                        .distinct()
+                        .toList();
+                entries.add(new ExternalFaults.Entry(
+                        fault.action().getLabel(),
+                        fault.atS(),
+                        durationS == null ? null : fault.atS() + durationS,
+                        victimHosts,
+                        victimHosts.stream()
+                                .flatMap(host -> hosts.listNodeIds(host).stream())
+                                .toList()));
             }
         }
         return entries;

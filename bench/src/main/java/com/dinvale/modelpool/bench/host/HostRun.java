@@ -1,47 +1,47 @@
 package com.dinvale.modelpool.bench.host;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.SecretFiles;
-import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
+import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
+import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
-import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
-import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
-import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
-import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
-import com.dinvale.modelpool.bench.load.LoadGenerator;
 import com.dinvale.modelpool.bench.load.Gateways;
-import com.dinvale.modelpool.bench.run.PoolDriver;
-import com.dinvale.modelpool.bench.run.RunPhases;
-import com.dinvale.modelpool.bench.run.LocalRun;
-import com.dinvale.modelpool.bench.run.RunContext;
+import com.dinvale.modelpool.bench.load.LoadGenerator;
 import com.dinvale.modelpool.bench.run.BenchSettings;
-import com.dinvale.modelpool.bench.run.StatusSampler;
-import com.dinvale.modelpool.bench.run.ResourceSampler;
 import com.dinvale.modelpool.bench.run.FaultInjector;
+import com.dinvale.modelpool.bench.run.LocalRun;
 import com.dinvale.modelpool.bench.run.Machine;
-import com.dinvale.modelpool.bench.scenario.Scaling;
+import com.dinvale.modelpool.bench.run.PoolDriver;
+import com.dinvale.modelpool.bench.run.ResourceSampler;
+import com.dinvale.modelpool.bench.run.RunContext;
+import com.dinvale.modelpool.bench.run.RunPhases;
+import com.dinvale.modelpool.bench.run.StatusSampler;
 import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.Protocol;
-import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
+import com.dinvale.modelpool.bench.scenario.Scaling;
 import com.dinvale.modelpool.bench.scenario.Scenario;
+import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.Directories;
+import com.dinvale.modelpool.launcher.Installation;
+import com.dinvale.modelpool.launcher.LocalCluster;
+import com.dinvale.modelpool.launcher.NodeCommands;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
-import com.dinvale.modelpool.launcher.LocalCluster;
-import com.dinvale.modelpool.launcher.ClusterManifest;
-import com.dinvale.modelpool.launcher.Installation;
-import com.dinvale.modelpool.launcher.ClusterNode;
-import com.dinvale.modelpool.launcher.NodeCommands;
-import com.dinvale.modelpool.launcher.Directories;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,6 +54,7 @@ import java.util.concurrent.Future;
 public final class HostRun {
     /** Second 0 on every host's clock, which keeps all times positive. */
     private static final long START_MICROS = 86_400 * RunClock.SECOND;
+
     private static final int DEFAULT_WARM_UP_SECONDS = 30;
     private static final int CLOCK_INTERVAL_SECONDS = 10;
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
@@ -74,7 +75,14 @@ public final class HostRun {
      * @param startAtUnixS when the warm-up ends, by the first host's clock
      * @param externalPartitions whether the operator injects the partitions; otherwise they become pauses
      */
-    public record Options(HostList hosts, String name, String token, long startAtUnixS, boolean externalPartitions, Path outputDirectory, Path dataDirectory) {}
+    public record Options(
+            HostList hosts,
+            String name,
+            String token,
+            long startAtUnixS,
+            boolean externalPartitions,
+            Path outputDirectory,
+            Path dataDirectory) {}
 
     public HostRun(Scenario source, BenchSettings settings, Options options) {
         this.options = options;
@@ -86,36 +94,76 @@ public final class HostRun {
         warmUpS = Objects.requireNonNullElse(settings.warmUpS(), DEFAULT_WARM_UP_SECONDS);
         long leadS = options.startAtUnixS - Instant.now().getEpochSecond();
         if (leadS <= warmUpS || leadS >= START_MICROS / RunClock.SECOND) {
-            throw new InvalidInputException("--start-at is " + leadS + " s from now; it must leave time to start the pool and " + warmUpS + " s of warm-up, and be within a day");
+            throw new InvalidInputException(
+                    "--start-at is " + leadS + " s from now; it must leave time to start the pool and " + warmUpS
+                            + " s of warm-up, and be within a day");
         }
         localIds = hosts.listNodeIds(options.name);
-        Scenario scenario = new Scaling(settings.scale(), Objects.requireNonNullElse(settings.seed(), source.seed()), settings.extensionS(), hosts.countNodes(NodeRole.GATEWAY)).applyTo(source);
-        List<String> notes = new ArrayList<>(List.of(hosts.getHosts().size() + " hosts, " + hosts.getGenerators().size() + " generators; the hardware is the first host's"));
+        Scenario scenario = new Scaling(
+                        settings.scale(),
+                        Objects.requireNonNullElse(settings.seed(), source.seed()),
+                        settings.extensionS(),
+                        hosts.countNodes(NodeRole.GATEWAY))
+                .applyTo(source);
+        List<String> notes = new ArrayList<>(List.of(hosts.getHosts().size() + " hosts, "
+                + hosts.getGenerators().size() + " generators; the hardware is the first host's"));
         for (ScenarioEvent.Fault fault : HostFaults.listFaults(scenario)) {
-            if (fault.action() == Action.RESTART || (fault.action() == Action.PARTITION && fault.leader() && options.externalPartitions)) {
-                throw new InvalidInputException("the " + fault.action().getLabel() + " at " + fault.atS() + " s cannot be scheduled in advance on many hosts; run this scenario with 'modelpool bench'");
+            if (fault.action() == Action.RESTART
+                    || (fault.action() == Action.PARTITION && fault.leader() && options.externalPartitions)) {
+                throw new InvalidInputException("the " + fault.action().getLabel() + " at " + fault.atS()
+                        + " s cannot be scheduled in advance on many hosts; run this scenario with 'modelpool bench'");
             }
         }
         if (HostFaults.listFaults(scenario).stream().anyMatch(fault -> fault.action() == Action.PARTITION)) {
-            notes.add(options.externalPartitions ? "the operator injects the partitions; pass " + ExternalFaults.FILE_NAME + " to 'check --faults'" : "partitions are replaced with pauses");
+            notes.add(
+                    options.externalPartitions
+                            ? "the operator injects the partitions; pass " + ExternalFaults.FILE_NAME
+                                    + " to 'check --faults'"
+                            : "partitions are replaced with pauses");
         }
         String compute = Objects.requireNonNullElse(settings.compute(), "burn");
         double sizeScale = Objects.requireNonNullElse(settings.sizeScale(), 1.0);
-        Protocol protocol = Objects.requireNonNullElse(settings.protocol(), Objects.requireNonNullElse(source.protocol(), Protocol.GRPC));
-        header = new RunHeader(scenario, settings.scale(), sizeScale, compute, protocol, false, compute.equals("burn") && sizeScale == 1 && settings.scale() >= 1 ? "full" : settings.scale() >= 10 ? "10x" : "multi-host", Machine.describeHardware(), Installation.getCurrent().readCommit(),
-                options.startAtUnixS + " " + compute + " " + sizeScale + " " + protocol.getLabel(), hostIndex, hosts.getHosts().size(), false, notes);
+        Protocol protocol = Objects.requireNonNullElse(
+                settings.protocol(), Objects.requireNonNullElse(source.protocol(), Protocol.GRPC));
+        header = new RunHeader(
+                scenario,
+                settings.scale(),
+                sizeScale,
+                compute,
+                protocol,
+                false,
+                compute.equals("burn") && sizeScale == 1 && settings.scale() >= 1
+                        ? "full"
+                        : settings.scale() >= 10 ? "10x" : "multi-host",
+                Machine.describeHardware(),
+                Installation.getCurrent().readCommit(),
+                options.startAtUnixS + " " + compute + " " + sizeScale + " " + protocol.getLabel(),
+                hostIndex,
+                hosts.getHosts().size(),
+                false,
+                notes);
     }
 
     /** Runs this host's part, stops its nodes whatever happens, and returns whether the part was carried out as written. */
     public boolean runScenario(PrintStream output) {
         Path directory = LocalRun.createOutputDirectory(options.outputDirectory);
-        Path clusterDirectory = Directories.createDirectory(options.dataDirectory.toAbsolutePath().normalize().resolve("cluster-" + options.name + "-" + options.startAtUnixS));
-        NodeCommands commands = new NodeCommands(Installation.getCurrent(), RunPhases.createSpec(header, false, Map.of()), clusterDirectory, hosts.getLocations());
+        Path clusterDirectory = Directories.createDirectory(options.dataDirectory
+                .toAbsolutePath()
+                .normalize()
+                .resolve("cluster-" + options.name + "-" + options.startAtUnixS));
+        NodeCommands commands = new NodeCommands(
+                Installation.getCurrent(),
+                RunPhases.createSpec(header, false, Map.of()),
+                clusterDirectory,
+                hosts.getLocations());
         SecretFiles.writeSecret(commands.getTokenFile(), options.token + "\n");
         ClusterManifest manifest = commands.createManifest(false, null);
         RunContext context = new RunContext(header, directory, output);
         RunPhases.runInterruptibly(() -> {
-            NodeProcesses processes = new NodeProcesses(manifest.nodes().stream().filter(node -> localIds.contains(node.id())).map(this::listenOnAllInterfaces).toList());
+            NodeProcesses processes = new NodeProcesses(manifest.nodes().stream()
+                    .filter(node -> localIds.contains(node.id()))
+                    .map(this::listenOnAllInterfaces)
+                    .toList());
             try (AdminClient admin = manifest.createAdminClient()) {
                 followSchedule(context, manifest, processes, admin, clusterDirectory);
                 context.getHistory().addEvent(new Finished(context.getClock().readMicros()));
@@ -129,27 +177,50 @@ public final class HostRun {
                 });
             }
         });
-        output.println("Wrote " + directory.resolve(HistoryWriter.FILE_NAME) + ". Collect every host's, and run: modelpool check DIR");
+        output.println("Wrote " + directory.resolve(HistoryWriter.FILE_NAME)
+                + ". Collect every host's, and run: modelpool check DIR");
         return !context.hasErrors();
     }
 
     /** A host's name may resolve to another address on the host itself than on the others. */
-private String getListenHost() { return options.name.startsWith("127.") ? options.name : "0.0.0.0"; }
+    private String getListenHost() {
+        return options.name.startsWith("127.") ? options.name : "0.0.0.0";
+    }
 
-private ClusterNode listenOnAllInterfaces(ClusterNode node) {
-List<String> command = new ArrayList<>(node.command());
-command.set(command.indexOf("--host") + 1, getListenHost());
-command.addAll(List.of("--advertise-host", options.name));
-return new ClusterNode(node.id(), node.role(), node.pid(), command, node.dataDir(), node.namespace(), node.grpc(), node.http(), node.logFile());
-}
+    private ClusterNode listenOnAllInterfaces(ClusterNode node) {
+        List<String> command = new ArrayList<>(node.command());
+        command.set(command.indexOf("--host") + 1, getListenHost());
+        command.addAll(List.of("--advertise-host", options.name));
+        return new ClusterNode(
+                node.id(),
+                node.role(),
+                node.pid(),
+                command,
+                node.dataDir(),
+                node.namespace(),
+                node.grpc(),
+                node.http(),
+                node.logFile());
+    }
 
-private void followSchedule(RunContext context, ClusterManifest manifest, NodeProcesses processes, AdminClient admin, Path clusterDirectory) throws InterruptedException {
+    private void followSchedule(
+            RunContext context,
+            ClusterManifest manifest,
+            NodeProcesses processes,
+            AdminClient admin,
+            Path clusterDirectory)
+            throws InterruptedException {
         RunClock clock = context.getClock();
-        clock.adjustBy(START_MICROS + (System.currentTimeMillis() - 1000 * options.startAtUnixS) * 1000 - clock.readMicros());
+        clock.adjustBy(
+                START_MICROS + (System.currentTimeMillis() - 1000 * options.startAtUnixS) * 1000 - clock.readMicros());
         clock.setStartMicros(START_MICROS);
         InetSocketAddress clockAddress = new InetSocketAddress(hosts.getHosts().getFirst(), hosts.getClockPort());
-        if (clockAddress.isUnresolved()) { throw new InvalidInputException("the first host, " + clockAddress.getHostString() + ", does not resolve"); }
-if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new InetSocketAddress(getListenHost(), hosts.getClockPort()), options.startAtUnixS, clock));
+        if (clockAddress.isUnresolved()) {
+            throw new InvalidInputException("the first host, " + clockAddress.getHostString() + ", does not resolve");
+        }
+        if (hostIndex == 0) {
+            context.startTask(() -> ClockComparison.answerProbes(
+                    new InetSocketAddress(getListenHost(), hosts.getClockPort()), options.startAtUnixS, clock));
         }
         long launchMicros = clock.readMicros();
         startNodes(context, processes, admin);
@@ -166,14 +237,18 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
         if (hostIndex == 0 || !localIds.isEmpty()) {
             requiredTasks.add(context.startTask(() -> runFaults(context, admin, injector)));
         }
-        ResourceSampler resources = new ResourceSampler(context, processes::getNodes, hosts.getGenerators().contains(options.name));
+        ResourceSampler resources = new ResourceSampler(
+                context, processes::getNodes, hosts.getGenerators().contains(options.name));
         context.startTask(resources::runCpuSampling);
         context.startTask(resources::runResourceSampling);
         if (hosts.getGenerators().contains(options.name)) {
             generateLoad(context, manifest);
         }
         double durationS = header.scenario().durationS();
-        RunPhases.printProgressUntil(context, () -> hostIndex == 0 ? sampler.formatProgress() : "", () -> clock.readMicros() >= clock.convertScenarioTime(durationS));
+        RunPhases.printProgressUntil(
+                context,
+                () -> hostIndex == 0 ? sampler.formatProgress() : "",
+                () -> clock.readMicros() >= clock.convertScenarioTime(durationS));
         RunPhases.waitForTasks(requiredTasks);
         injector.checkNodes();
         if (hostIndex == 0) {
@@ -182,7 +257,13 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
         context.stopTasks();
         recordStoreTotals.runTask();
         resources.sampleResources(true);
-        clock.sleepUntil(clock.convertScenarioTime(durationS + LINGER_SECONDS + header.scenario().models().stream().mapToDouble(Scenario.ModelGroup::deadlineMs).max().orElse(0) / 1000));
+        clock.sleepUntil(clock.convertScenarioTime(durationS
+                + LINGER_SECONDS
+                + header.scenario().models().stream()
+                                .mapToDouble(Scenario.ModelGroup::deadlineMs)
+                                .max()
+                                .orElse(0)
+                        / 1000));
     }
 
     private void startNodes(RunContext context, NodeProcesses processes, AdminClient admin) {
@@ -200,8 +281,11 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
             processes.startNode(localIds.get(index), false);
         }
         context.startTask(() -> {
-            context.getClock().sleepUntil(Math.min(START_MICROS, context.getClock().readMicros() + 20 * RunClock.SECOND));
-            localIds.stream().filter(id -> context.getClock().readMicros() < START_MICROS).forEach(processes::checkRunning);
+            context.getClock()
+                    .sleepUntil(Math.min(START_MICROS, context.getClock().readMicros() + 20 * RunClock.SECOND));
+            localIds.stream()
+                    .filter(id -> context.getClock().readMicros() < START_MICROS)
+                    .forEach(processes::checkRunning);
         });
     }
 
@@ -209,13 +293,31 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
         return Duration.ofMillis(Math.max(0, START_MICROS - clock.readMicros()) / 1000);
     }
 
-    private void preparePool(RunContext context, ClusterManifest manifest, AdminClient admin, StatusSampler sampler, PoolDriver pool, Path clusterDirectory, long launchMicros) throws InterruptedException {
+    private void preparePool(
+            RunContext context,
+            ClusterManifest manifest,
+            AdminClient admin,
+            StatusSampler sampler,
+            PoolDriver pool,
+            Path clusterDirectory,
+            long launchMicros)
+            throws InterruptedException {
         RunClock clock = context.getClock();
         LocalCluster.bootstrapControllers(admin, () -> {});
         context.startTask(sampler::runSampling);
         int workerCount = hosts.countNodes(NodeRole.WORKER);
-        Polling.waitUntil(computeTimeUntilStart(clock), () -> "the store and " + workerCount + " workers; there are " + sampler.formatProgress(),
-                () -> sampler.getLatest().workers().values().stream().filter(WorkerStatus::live).count() >= workerCount && admin.probeReadiness(manifest.selectNodes(NodeRole.STORE).getFirst().parseHttpAddress()).join() == 200);
+        Polling.waitUntil(
+                computeTimeUntilStart(clock),
+                () -> "the store and " + workerCount + " workers; there are " + sampler.formatProgress(),
+                () -> sampler.getLatest().workers().values().stream()
+                                        .filter(WorkerStatus::live)
+                                        .count()
+                                >= workerCount
+                        && admin.probeReadiness(manifest.selectNodes(NodeRole.STORE)
+                                                .getFirst()
+                                                .parseHttpAddress())
+                                        .join()
+                                == 200);
         double clusterStartS = (double) (clock.readMicros() - launchMicros) / RunClock.SECOND;
         context.printProgress("pushing the artifacts");
         pool.pushArtifacts(manifest, clusterDirectory.resolve("artifacts"));
@@ -224,32 +326,54 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
         context.startTask(pool::runReads);
         requiredTasks.add(context.startTask(pool::runChanges));
         requiredTasks.add(context.startTask(() -> {
-            RunPhases.printProgressUntil(context, () -> "waiting for " + sampler.countMissingPinned() + " pinned replicas", () -> sampler.countMissingPinned() == 0 || clock.readMicros() >= START_MICROS);
+            RunPhases.printProgressUntil(
+                    context,
+                    () -> "waiting for " + sampler.countMissingPinned() + " pinned replicas",
+                    () -> sampler.countMissingPinned() == 0 || clock.readMicros() >= START_MICROS);
             double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
             if (clock.readMicros() > clock.convertScenarioTime(-warmUpS)) {
-                context.recordError("the pinned replicas were not ready when the warm-up began; choose a later --start-at");
+                context.recordError(
+                        "the pinned replicas were not ready when the warm-up began; choose a later --start-at");
             }
             clock.sleepUntil(START_MICROS);
-            context.getHistory().addEvent(new Started(START_MICROS, clusterStartS, pinnedReadyS, warmUpS, sampler.getLatest().sample().settled()));
+            context.getHistory()
+                    .addEvent(new Started(
+                            START_MICROS,
+                            clusterStartS,
+                            pinnedReadyS,
+                            warmUpS,
+                            sampler.getLatest().sample().settled()));
         }));
     }
 
     private void synchronizeClock(RunContext context, InetSocketAddress firstHost) {
         RunClock clock = context.getClock();
-        Polling.waitUntil(computeTimeUntilStart(clock), () -> "the first host to answer clock probes on UDP " + firstHost, () -> adjustClock(context, firstHost).isPresent());
+        Polling.waitUntil(
+                computeTimeUntilStart(clock),
+                () -> "the first host to answer clock probes on UDP " + firstHost,
+                () -> adjustClock(context, firstHost).isPresent());
         context.startTask(() -> {
             // Start-up delays the probes, so the offset is measured again just before the load begins.
             clock.sleepUntil(clock.convertScenarioTime(-warmUpS - 1 - computeStagger()));
-            adjustClock(context, firstHost).ifPresentOrElse(comparison -> context.getHistory().addEvent(new ClockCompared(clock.readMicros(), comparison.errorMicros())), () -> context.recordError("the first host stopped answering clock probes"));
+            adjustClock(context, firstHost)
+                    .ifPresentOrElse(
+                            comparison -> context.getHistory()
+                                    .addEvent(new ClockCompared(clock.readMicros(), comparison.errorMicros())),
+                            () -> context.recordError("the first host stopped answering clock probes"));
             for (double second = computeStagger(); ; second += CLOCK_INTERVAL_SECONDS) {
                 clock.sleepUntil(clock.convertScenarioTime(second));
-                ClockComparison.measureOffset(firstHost, options.startAtUnixS, clock).ifPresent(comparison -> context.getHistory().addEvent(new ClockCompared(clock.readMicros(), Math.abs(comparison.offsetMicros()) + comparison.errorMicros())));
+                ClockComparison.measureOffset(firstHost, options.startAtUnixS, clock)
+                        .ifPresent(comparison -> context.getHistory()
+                                .addEvent(new ClockCompared(
+                                        clock.readMicros(),
+                                        Math.abs(comparison.offsetMicros()) + comparison.errorMicros())));
             }
         });
     }
 
     private Optional<ClockComparison> adjustClock(RunContext context, InetSocketAddress firstHost) {
-        Optional<ClockComparison> comparison = ClockComparison.measureOffset(firstHost, options.startAtUnixS, context.getClock());
+        Optional<ClockComparison> comparison =
+                ClockComparison.measureOffset(firstHost, options.startAtUnixS, context.getClock());
         comparison.ifPresent(measured -> context.getClock().adjustBy(measured.offsetMicros()));
         return comparison;
     }
@@ -264,19 +388,32 @@ if (hostIndex == 0) { context.startTask(() -> ClockComparison.answerProbes(new I
         HostFaults faults = new HostFaults(context, admin);
         if (hostIndex == 0 && options.externalPartitions) {
             List<ExternalFaults.Entry> entries = faults.planPartitions(hosts);
-            ExternalFaults.writeFile(options.outputDirectory.resolve(ExternalFaults.FILE_NAME), options.startAtUnixS, entries);
-            entries.forEach(entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from " + entry.fromS() + " s until " + entry.untilS() + " s after " + options.startAtUnixS));
+            ExternalFaults.writeFile(
+                    options.outputDirectory.resolve(ExternalFaults.FILE_NAME), options.startAtUnixS, entries);
+            entries.forEach(entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from "
+                    + entry.fromS() + " s until " + entry.untilS() + " s after " + options.startAtUnixS));
         }
         if (localIds.stream().anyMatch(context.getWorkload().listNodeIds(NodeRole.CONTROLLER)::contains)) {
             context.startTask(faults::trackLeader);
         }
-        injector.runFaults(fault -> faults.selectVictims(fault).stream().filter(id -> localIds.contains(id) && !(options.externalPartitions && fault.action() == Action.PARTITION)).toList());
+        injector.runFaults(fault -> faults.selectVictims(fault).stream()
+                .filter(id ->
+                        localIds.contains(id) && !(options.externalPartitions && fault.action() == Action.PARTITION))
+                .toList());
     }
 
     private void generateLoad(RunContext context, ClusterManifest manifest) throws InterruptedException {
         LoadGenerator.touchMemory(context.getWorkload());
         context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS));
-        try (Gateways gateways = RunPhases.createGateways(manifest); LoadGenerator load = new LoadGenerator(context.getWorkload(), header.protocol(), gateways, context.getClock(), context.getHistory(), hosts.getGenerators().indexOf(options.name), hosts.getGenerators().size())) {
+        try (Gateways gateways = RunPhases.createGateways(manifest);
+                LoadGenerator load = new LoadGenerator(
+                        context.getWorkload(),
+                        header.protocol(),
+                        gateways,
+                        context.getClock(),
+                        context.getHistory(),
+                        hosts.getGenerators().indexOf(options.name),
+                        hosts.getGenerators().size())) {
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
             RunPhases.waitForTasks(List.of(load.getFinished()));
         }

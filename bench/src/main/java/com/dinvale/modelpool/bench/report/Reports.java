@@ -195,8 +195,8 @@ public final class Reports {
                     directory.resolve("report.json"),
                     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n");
             Files.writeString(directory.resolve("report.html"), HtmlReport.formatPage(report));
-Files.writeString(directory.resolve("plot.svg"), HtmlReport.formatOverview(report));
-Files.writeString(directory.resolve("summary.txt"), TextSummary.formatReport(report));
+            Files.writeString(directory.resolve("plot.svg"), HtmlReport.formatOverview(report));
+            Files.writeString(directory.resolve("summary.txt"), TextSummary.formatReport(report));
         } catch (IOException e) {
             throw new OperationFailedException("cannot write the report to " + directory + ": " + e, e);
         }

@@ -1,8 +1,5 @@
 package com.dinvale.modelpool.bench.run;
 
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
@@ -26,7 +23,9 @@ import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.NamespaceNetwork;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs a scenario on this machine, and leaves its history, its report and the nodes' logs in one directory. */
 public final class LocalRun {
@@ -205,10 +205,14 @@ public final class LocalRun {
             LocalCluster.stopCluster(ClusterManifest.readFrom(clusterDirectory));
         }
         Path savedLogs = Directories.createDirectory(outputDirectory.resolve("logs"));
-try (Stream<Path> logs = Files.list(Directories.createDirectory(clusterDirectory.resolve("logs")))) {
-for (Path log : logs.toList()) { Files.move(log, savedLogs.resolve(log.getFileName())); }
-} catch (IOException e) { throw new UncheckedIOException("cannot move the logs to " + savedLogs + ": " + e, e); }
-Directories.deleteDirectory(clusterDirectory);
+        try (Stream<Path> logs = Files.list(Directories.createDirectory(clusterDirectory.resolve("logs")))) {
+            for (Path log : logs.toList()) {
+                Files.move(log, savedLogs.resolve(log.getFileName()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot move the logs to " + savedLogs + ": " + e, e);
+        }
+        Directories.deleteDirectory(clusterDirectory);
     }
 
     private void driveCluster(RunContext context, LocalCluster cluster) throws InterruptedException {

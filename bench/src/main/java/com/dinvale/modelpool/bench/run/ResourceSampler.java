@@ -32,11 +32,12 @@ public final class ResourceSampler {
     private static final long MILLIS_PER_TICK = 10;
 
     private final RunContext context;
-private final boolean generatesLoad;
+    private final boolean generatesLoad;
     private final Supplier<List<ClusterNode>> nodes;
     private final Map<Long, Long> ticksByPid = new HashMap<>();
 
-    public ResourceSampler(RunContext context, Supplier<List<ClusterNode>> nodes, boolean generatesLoad) { this.generatesLoad = generatesLoad;
+    public ResourceSampler(RunContext context, Supplier<List<ClusterNode>> nodes, boolean generatesLoad) {
+        this.generatesLoad = generatesLoad;
         this.context = context;
         this.nodes = nodes;
     }
@@ -47,7 +48,9 @@ private final boolean generatesLoad;
         for (int second = 0; ; second++) {
             clock.sleepUntil(clock.convertScenarioTime(second));
             Map<String, Long> millis = new HashMap<>();
-            if (generatesLoad) { millis.put("generator", readCpuMillis(ProcessHandle.current().pid())); }
+            if (generatesLoad) {
+                millis.put("generator", readCpuMillis(ProcessHandle.current().pid()));
+            }
             nodes.get()
                     .forEach(node -> millis.merge(
                             node.hasRole(NodeRole.WORKER) ? node.role() : node.id(),

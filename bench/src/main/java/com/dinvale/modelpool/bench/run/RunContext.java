@@ -24,7 +24,7 @@ public final class RunContext implements AutoCloseable {
 
     private volatile boolean failed;
 
-public interface Task {
+    public interface Task {
         void runTask() throws InterruptedException;
     }
 
@@ -53,8 +53,10 @@ public interface Task {
 
     /** Prints {@code text}, unless it is empty, after the scenario's time. */
     public void printProgress(String text) {
-        if (text.isEmpty()) { return; }
-long start = clock.getStartMicros();
+        if (text.isEmpty()) {
+            return;
+        }
+        long start = clock.getStartMicros();
         long now = clock.readMicros();
         output.println((start == RunClock.NEVER
                         ? String.format(Locale.ROOT, "[%4d] ", now / RunClock.SECOND)
@@ -62,9 +64,12 @@ long start = clock.getStartMicros();
                 + text);
     }
 
-    public boolean hasErrors() { return failed; }
+    public boolean hasErrors() {
+        return failed;
+    }
 
-public void recordError(String message) { failed = true;
+    public void recordError(String message) {
+        failed = true;
         history.addEvent(new HistoryEvent.RunError(clock.readMicros(), message));
         printProgress("ERROR " + message);
     }

@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.cli.bench;
 
-import com.dinvale.modelpool.bench.host.ExternalFaults;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.host.ExternalFaults;
 import com.dinvale.modelpool.bench.report.Report;
 import com.dinvale.modelpool.bench.report.Reports;
 import com.dinvale.modelpool.bench.report.TextSummary;
@@ -31,13 +31,19 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the report as JSON.")
     boolean json;
 
-@Option(names = "--faults", paramLabel = "FILE", description = "Faults that were injected from outside, in the form of external-faults.json.")
-@Nullable Path faultsFile;
+    @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description = "Faults that were injected from outside, in the form of external-faults.json.")
+    @Nullable
+    Path faultsFile;
 
     @Override
     public Integer call() {
         History history = new History(paths);
-if (faultsFile != null) { history.addExternalEvents(ExternalFaults.readEvents(faultsFile, history)); }
+        if (faultsFile != null) {
+            history.addExternalEvents(ExternalFaults.readEvents(faultsFile, history));
+        }
         Report report = Reports.createReport(history);
         if (output != null) {
             Reports.writeReport(report, output);

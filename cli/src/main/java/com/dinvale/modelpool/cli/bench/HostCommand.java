@@ -13,35 +13,60 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
 
 /** Runs this host's part of a scenario on many hosts. The scale follows from the number of workers. */
-@Command(name = "host", description = "Run this host's part of a scenario that spans many hosts, without TLS. Compute defaults to burn and sizes to real ones.")
+@Command(
+        name = "host",
+        description =
+                "Run this host's part of a scenario that spans many hosts, without TLS. Compute defaults to burn and sizes to real ones.")
 public final class HostCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "A built-in scenario such as month-end, or a file.")
     String scenarioName = "";
 
-    @Option(names = "--hosts", required = true, paramLabel = "LIST", description = "Every host and its roles, such as node0=store,node[1-3]=controller,node4=gateway+generator,node[5-44]=worker*2.")
+    @Option(
+            names = "--hosts",
+            required = true,
+            paramLabel = "LIST",
+            description =
+                    "Every host and its roles, such as node0=store,node[1-3]=controller,node4=gateway+generator,node[5-44]=worker*2.")
     String hosts = "";
 
     @Option(names = "--name", required = true, paramLabel = "HOST", description = "This host's name in --hosts.")
     String name = "";
 
-    @Option(names = "--token-file", required = true, paramLabel = "FILE", description = "The admin token, the same on every host.")
+    @Option(
+            names = "--token-file",
+            required = true,
+            paramLabel = "FILE",
+            description = "The admin token, the same on every host.")
     Path tokenFile = Path.of("");
 
-    @Option(names = "--start-at", required = true, paramLabel = "UNIX_SECONDS", description = "When the warm-up (default: 30 s) ends, the same on every host.")
+    @Option(
+            names = "--start-at",
+            required = true,
+            paramLabel = "UNIX_SECONDS",
+            description = "When the warm-up (default: 30 s) ends, the same on every host.")
     long startAtUnixS;
 
-    @Option(names = "--base-port", paramLabel = "PORT", description = "The first of the ports that each host uses (default: 9000).")
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of the ports that each host uses (default: 9000).")
     int basePort = 9000;
 
-    @Option(names = "--data-dir", paramLabel = "DIR", description = "Directory for the nodes' data during the run (default: --output).")
-    @Nullable Path dataDirectory;
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "Directory for the nodes' data during the run (default: --output).")
+    @Nullable
+    Path dataDirectory;
 
-    @Option(names = "--external-partitions", description = "List the partitions for the operator to inject, instead of replacing them with pauses.")
+    @Option(
+            names = "--external-partitions",
+            description = "List the partitions for the operator to inject, instead of replacing them with pauses.")
     boolean externalPartitions;
 
     @Mixin
@@ -52,8 +77,22 @@ public final class HostCommand implements Callable<Integer> {
         Scenario scenario = ScenarioFile.readScenario(scenarioName);
         HostList hostList = new HostList(hosts, basePort);
         Path output = options.chooseOutput(scenario.name());
-        HostRun run = new HostRun(scenario, options.createSettings((double) hostList.countNodes(NodeRole.WORKER) / scenario.pool().workers(), false, false, List.of()),
-                new HostRun.Options(hostList, name.toLowerCase(Locale.ROOT), SecretFiles.readToken(tokenFile), startAtUnixS, externalPartitions, output, Objects.requireNonNullElse(dataDirectory, output)));
+        HostRun run = new HostRun(
+                scenario,
+                options.createSettings(
+                        (double) hostList.countNodes(NodeRole.WORKER)
+                                / scenario.pool().workers(),
+                        false,
+                        false,
+                        List.of()),
+                new HostRun.Options(
+                        hostList,
+                        name.toLowerCase(Locale.ROOT),
+                        SecretFiles.readToken(tokenFile),
+                        startAtUnixS,
+                        externalPartitions,
+                        output,
+                        Objects.requireNonNullElse(dataDirectory, output)));
         return run.runScenario(System.out) ? 0 : 1;
     }
 }
