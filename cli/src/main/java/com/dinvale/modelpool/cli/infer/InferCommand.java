@@ -58,7 +58,7 @@ public final class InferCommand implements Callable<Integer> {
     }
 
     @Mixin
-    ClusterOptions cluster = new ClusterOptions();
+    GatewayOptions gateways = new GatewayOptions();
 
     @Parameters(paramLabel = "MODEL", description = "Name of the model.")
     String model = "";
@@ -81,24 +81,12 @@ public final class InferCommand implements Callable<Integer> {
             description = "Timeout, if shorter than the model's deadline. Default: 30s.")
     Duration timeout = Duration.ofSeconds(30);
 
-    @Option(
-            names = "--gateway-addresses",
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "gRPC addresses of the gateways.")
-    @Nullable
-    List<Address> gateways;
-
-    @Option(names = "--key-file", paramLabel = "FILE", description = "File with a client key, of mode 0600.")
-    @Nullable
-    Path keyFile;
-
     @Override
     public Integer call() throws InterruptedException {
         RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY, null);
         InferenceRequest request =
                 InferenceRequest.create(model, readInputs(codec), timeout).withVersion(digest);
-        try (ModelPoolClient client = createClient()) {
+        try (ModelPoolClient client = gateways.createClientBuilder().build()) {
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
                     ByteBuf json = Unpooled.buffer();
@@ -147,20 +135,4 @@ public final class InferCommand implements Callable<Integer> {
         }
     }
 
-    private ModelPoolClient createClient() {
-        ModelPoolClient.Builder builder = ModelPoolClient.builder(
-                gateways != null
-                        ? gateways
-                        : cluster.requireManifest("--gateway-addresses").selectNodes(NodeRole.GATEWAY).stream()
-                                .map(node -> Address.parseAddress(Objects.requireNonNull(node.grpc())))
-                                .toList());
-        Path authorityFile = cluster.findAuthorityFile();
-        if (authorityFile != null) {
-            builder.useTls(authorityFile);
-        }
-        if (keyFile != null) {
-            builder.setClientKey(SecretFiles.readToken(keyFile));
-        }
-        return builder.build();
-    }
 }

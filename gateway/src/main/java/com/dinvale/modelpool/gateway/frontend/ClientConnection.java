@@ -17,6 +17,9 @@ final class ClientConnection {
     final FrontendState state;
     final Channel channel;
     final BufferBudget.Usage usage = new BufferBudget.Usage();
+    /** Belongs to the {@link ReadScheduler}. */
+    int turnReadCount;
+
     private final LongConsumer timeoutCheck;
     private final Runnable drainAction;
     private long criticalUntilNanos;

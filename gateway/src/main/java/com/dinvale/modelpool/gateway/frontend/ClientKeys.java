@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks {@code Authorization: Bearer KEY} against the current policy, for each request. */
 final class ClientKeys {
     private static final String SCHEME = "Bearer ";
+    private static final int MAX_HEADER_LENGTH = 256;
     private static final Failure UNAUTHENTICATED = Failure.createInvalid(
             Reason.UNAUTHENTICATED,
             "this gateway needs the header 'Authorization: Bearer KEY' with a client key of the pool");
@@ -35,6 +36,11 @@ final class ClientKeys {
     ClientKeys(InferenceBackend backend, boolean required) {
         this.backend = backend;
         this.required = required;
+    }
+
+    /** Returns the header if a call has to keep it: an unused or implausibly long one would only take memory. */
+    @Nullable CharSequence selectHeader(@Nullable CharSequence authorization) {
+        return required && authorization != null && authorization.length() <= MAX_HEADER_LENGTH ? authorization : null;
     }
 
     /** Returns null if {@code authorization} may use the model; with a null {@code modelName}, if it is a valid key. */

@@ -38,6 +38,7 @@ final class FrontendState {
     final CodecThreads codecThreads;
     final ReadScheduler readScheduler;
     final BufferBudget budget = new BufferBudget();
+    final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
     final Set<ClientConnection> connections = new HashSet<>();
     private final Map<String, ModelAccount> accounts = new HashMap<>();
 

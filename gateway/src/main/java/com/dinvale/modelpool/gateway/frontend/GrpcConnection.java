@@ -47,6 +47,10 @@ final class GrpcConnection extends Http2ConnectionHandler {
     private static final int WINDOW_BYTES = 8 << 20;
 
     private static final int MAX_HEADER_BYTES = 8192;
+    /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
+    private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
+
+
     private static final Logger LOG = LoggerFactory.getLogger(GrpcConnection.class);
 
     private final FrontendState state;
@@ -106,7 +110,18 @@ final class GrpcConnection extends Http2ConnectionHandler {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
         super.channelReadComplete(context);
+        if (client.channel.bytesBeforeWritable() > MAX_UNWRITTEN_BYTES) {
+            client.setBlocked(true);
+        }
         client.finishRead();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) throws Exception {
+        if (client.channel.isWritable()) {
+            client.setBlocked(false);
+        }
+        super.channelWritabilityChanged(context);
     }
 
     @Override
@@ -136,7 +151,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
             return;
         }
         try {
-            CharSequence authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+            CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
             Compression encoding = Compression.parseName(headers.get(GrpcHeaders.ENCODING));
             if (INFER_PATH.contentEquals(headers.path())) {
                 long timeoutNanos = GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT));

@@ -23,6 +23,9 @@ final class GrpcMetadataCall implements GrpcStream {
     private static final int MAX_STREAM_BYTES = 2048;
 
     private static final int MAX_REFLECTION_MESSAGES = 16;
+    /** Up to this size a call needs no reservation, so that health checks pass under any load. */
+    private static final int UNRESERVED_BYTES = 256;
+
 
     enum Method {
         SERVER_LIVE,
@@ -55,6 +58,9 @@ final class GrpcMetadataCall implements GrpcStream {
     private final ByteBuf received = Unpooled.buffer(0);
     private final long arrivalNanos;
     private int messageCount;
+    
+    private int heldBytes;
+    private int reservedBytes;
     private boolean ended;
 
     GrpcMetadataCall(
@@ -82,7 +88,9 @@ final class GrpcMetadataCall implements GrpcStream {
                     Reason.TOO_LARGE, "a metadata call is limited to " + MAX_STREAM_BYTES + " bytes"));
             return;
         }
-        received.writeBytes(data);
+        if (!reserveOrRefuse(data.readableBytes())) {
+ return; }
+ received.writeBytes(data);
         try {
             while (!ended
                     && received.readableBytes() >= PREFIX_BYTES
@@ -156,12 +164,31 @@ final class GrpcMetadataCall implements GrpcStream {
 
     private void writeMessage(MessageLite message) {
         byte[] encoded = message.toByteArray();
+ if (!reserveOrRefuse(encoded.length)) { return; }
         grpc.writeMessage(
                 stream,
                 Unpooled.buffer(PREFIX_BYTES + encoded.length)
                         .writeByte(0)
                         .writeInt(encoded.length)
                         .writeBytes(encoded));
+    }
+
+    private boolean reserveOrRefuse(int addedBytes) {
+        heldBytes += addedBytes;
+        if (heldBytes > UNRESERVED_BYTES) {
+            releaseReservation();
+            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES || !state.budget.tryReserve(state.metadataUsage, grpc.getClient().usage, heldBytes)) {
+                endCall(state.createFailure(Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached"));
+                return false;
+            }
+            reservedBytes = heldBytes;
+        }
+        return true;
+    }
+
+    private void releaseReservation() {
+        state.budget.release(state.metadataUsage, grpc.getClient().usage, reservedBytes);
+        reservedBytes = 0;
     }
 
     private void endCall(@Nullable Failure failure) {
@@ -184,5 +211,6 @@ final class GrpcMetadataCall implements GrpcStream {
     @Override
     public void closeStream() {
         ended = true;
+ releaseReservation();
     }
 }

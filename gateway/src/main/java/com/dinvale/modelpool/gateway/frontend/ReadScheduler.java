@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class ReadScheduler {
     private static final long ITERATION_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** Stopping and resuming cost a system call each, so a turn has several reads. */
+    private static final int READS_PER_TURN = 4;
+    private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;
     private final Queue<ClientConnection> throttled = new ArrayDeque<>();
@@ -18,7 +21,6 @@ final class ReadScheduler {
     private boolean endScheduled;
     private boolean timing;
     private long firstReadNanos;
-    private int readsWithinBudget;
     private int resumeCount = 1;
     private boolean overBudget;
     private long throttleCount;
@@ -37,13 +39,10 @@ final class ReadScheduler {
             endScheduled = true;
             loop.execute(endTask);
         }
-        if (nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS) {
-            overBudget = true;
-        } else {
-            readsWithinBudget++;
-        }
+        overBudget = nowNanos - firstReadNanos > ITERATION_BUDGET_NANOS;
         // While any connection waits, each one that has had its turn goes behind it.
-        if (overBudget || !throttled.isEmpty()) {
+        if (overBudget || (!throttled.isEmpty() && ++connection.turnReadCount >= READS_PER_TURN)) {
+            connection.turnReadCount = 0;
             connection.setThrottled(true);
             throttled.add(connection);
             throttleCount++;
@@ -51,14 +50,12 @@ final class ReadScheduler {
     }
 
     private void endIteration() {
-        resumeCount =
-                overBudget ? Math.max(1, Math.min(resumeCount, readsWithinBudget)) : Math.min(resumeCount + 1, 256);
+        resumeCount = overBudget ? Math.max(1, resumeCount / 2) : Math.min(resumeCount + 1, MAX_RESUME_COUNT);
         for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
             throttled.remove().setThrottled(false);
         }
         timing = false;
         overBudget = false;
-        readsWithinBudget = 0;
         endScheduled = !throttled.isEmpty();
         if (endScheduled) {
             // A scheduled task, unlike an executed one, runs after the next poll of the sockets.

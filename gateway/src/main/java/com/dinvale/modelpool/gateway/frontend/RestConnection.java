@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.api.Failure;
@@ -54,11 +56,15 @@ final class RestConnection extends HttpRequestDecoder {
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     /** Room for the longest head of a result. */
     private static final int RESULT_HEAD_BYTES = 192;
+    /** A large reply is written, and encrypted, in parts of this size, one per loop iteration. */
+    private static final int WRITE_BYTES = 256 << 10;
+
 
     private final FrontendState state;
     private final HttpHandler endpoints;
     private final RestReplies replies;
     private final ClientConnection client;
+    private final HeaderCountLimit headerLimit;
     private final List<Object> parts = new ArrayList<>(2);
     private final ChannelFutureListener replyListener = this::finishReply;
     private @Nullable RestCall call;
@@ -75,7 +81,10 @@ final class RestConnection extends HttpRequestDecoder {
     private long lastActiveNanos;
 
     RestConnection(FrontendState state, HttpHandler endpoints, RestReplies replies, Channel channel) {
-        super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE));
+        HeaderCountLimit limit = new HeaderCountLimit();
+        HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
+        super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE).setMaxInitialLineLength(2048).setHeadersFactory(headers).setTrailersFactory(headers));
+        headerLimit = limit;
         this.state = state;
         this.endpoints = endpoints;
         this.replies = replies;
@@ -132,6 +141,7 @@ final class RestConnection extends HttpRequestDecoder {
             startRequest(request);
         } else if (part instanceof HttpContent content) {
             receiving = !(content instanceof LastHttpContent);
+ if (!receiving) { headerLimit.reset(); }
             if (call != null) {
                 call.appendBody(content.content());
             } else {
@@ -199,7 +209,7 @@ final class RestConnection extends HttpRequestDecoder {
                 : null;
         RestCall started = new RestCall(
                 new JsonCodec(route.modelName(), route.version(), jsonBytes, signature),
-                headers.get(HttpHeaderNames.AUTHORIZATION));
+                state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION)));
         call = started;
         started.startBody(
                 HttpUtil.isTransferEncodingChunked(request)
@@ -283,7 +293,11 @@ final class RestConnection extends HttpRequestDecoder {
 
     private void sendReply(ByteBuf output) {
         replyStarted = true;
-        client.channel.writeAndFlush(output).addListener(replyListener);
+        if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
+            client.channel.writeAndFlush(output).addListener(replyListener);
+        } else {
+            client.channel.writeAndFlush(output.readRetainedSlice(WRITE_BYTES)).addListener(written -> state.loop.schedule(0, () -> sendReply(output)));
+        }
     }
 
     /** If the body is still arriving, it is discarded first, so that the client can read an early refusal. */
@@ -344,7 +358,7 @@ final class RestConnection extends HttpRequestDecoder {
     private final class RestCall extends FrontendCall {
         private final JsonCodec codec;
 
-        RestCall(JsonCodec codec, @Nullable String authorization) {
+        RestCall(JsonCodec codec, @Nullable CharSequence authorization) {
             super(client, codec, authorization, Long.MAX_VALUE);
             this.codec = codec;
         }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,6 +184,11 @@ class RestProtocolTest {
     }
 
     @Test
+    void limitsTheNumberOfHeaders() throws IOException {
+        assertThat(exchangeText(formatRequest("echo", BODY, "a: b\r\n".repeat(100)))).startsWith("HTTP/1.1 413").contains("64 headers");
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() throws IOException {
         StringBuilder requests = new StringBuilder();
         List<String> expected = new ArrayList<>();
@@ -191,10 +198,9 @@ class RestProtocolTest {
                     .append("HEAD /v2/health/live HTTP/1.1\r\n\r\n");
             expected.addAll(List.of("HTTP/1.1 200", "text-" + index, "HTTP/1.1 429", "HTTP/1.1 200"));
         }
-        assertThat(exchangeText(requests + formatRequest("echo", BODY, "Connection: close\r\n")))
-                .containsSubsequence(expected)
-                .contains("receipt")
-                .doesNotContain("\"live\"");
+        String replies = exchangeText(requests + formatRequest("NO_CAPACITY", BODY, "Connection: close\r\n"));
+        expected.add("HTTP/1.1 429");
+        assertThat(Pattern.compile("HTTP/1.1 \\d+|text-\\d+|\"live\"").matcher(replies).results().map(MatchResult::group)).isEqualTo(expected);
     }
 
     @Test
