@@ -2,15 +2,11 @@ package com.dinvale.modelpool.cli.infer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
-import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
@@ -134,5 +130,4 @@ public final class InferCommand implements Callable<Integer> {
             throw new InvalidInputException("cannot read " + file + ": " + e, e);
         }
     }
-
 }

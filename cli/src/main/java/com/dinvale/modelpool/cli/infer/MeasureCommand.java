@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,10 +31,16 @@ public final class MeasureCommand implements Callable<Integer> {
     @Parameters(paramLabel = "MODEL", description = "Name of a model whose input is the BYTES tensor 'input'.")
     String model = "";
 
-    @Option(names = "--input-size", paramLabel = "SIZE", description = "Size of the random input. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--input-size",
+            paramLabel = "SIZE",
+            description = "Size of the random input. Default: ${DEFAULT-VALUE}.")
     String inputSize = "2KiB";
 
-    @Option(names = "--duration", paramLabel = "DURATION", description = "Measured time, after a warm-up of the same length. Default: 3s.")
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            description = "Measured time, after a warm-up of the same length. Default: 3s.")
     Duration duration = Duration.ofSeconds(3);
 
     @Override
@@ -45,10 +51,12 @@ public final class MeasureCommand implements Callable<Integer> {
         }
         byte[] element = new byte[(int) inputBytes];
         new Random().nextBytes(element);
-        InferenceRequest request = InferenceRequest.create(model, List.of(Tensor.createBytes("input", element)), TIMEOUT);
+        InferenceRequest request =
+                InferenceRequest.create(model, List.of(Tensor.createBytes("input", element)), TIMEOUT);
         Histogram latencyNanos = new Histogram(3);
         Map<Reason, Integer> failureCounts = new TreeMap<>();
-        try (ModelPoolClient client = gateways.createClientBuilder().setRetryOverloads(false).build()) {
+        try (ModelPoolClient client =
+                gateways.createClientBuilder().setRetryOverloads(false).build()) {
             sendRequests(client, request, new Histogram(3), new TreeMap<>());
             sendRequests(client, request, latencyNanos, failureCounts);
         }
@@ -63,12 +71,18 @@ public final class MeasureCommand implements Callable<Integer> {
         return latencyNanos.getTotalCount() > 0 ? 0 : 1;
     }
 
-    private void sendRequests(ModelPoolClient client, InferenceRequest request, Histogram latencyNanos, Map<Reason, Integer> failureCounts) throws InterruptedException {
+    private void sendRequests(
+            ModelPoolClient client,
+            InferenceRequest request,
+            Histogram latencyNanos,
+            Map<Reason, Integer> failureCounts)
+            throws InterruptedException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < duration.toNanos(); ) {
             long sendNanos = System.nanoTime();
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> latencyNanos.recordValue(System.nanoTime() - sendNanos);
-                case InferenceReply.Fallback fallback -> failureCounts.merge(fallback.failure().reason(), 1, Integer::sum);
+                case InferenceReply.Fallback fallback ->
+                    failureCounts.merge(fallback.failure().reason(), 1, Integer::sum);
                 case InferenceReply.Overload overload -> {
                     failureCounts.merge(overload.failure().reason(), 1, Integer::sum);
                     Thread.sleep(Math.min(overload.failure().retryAfterMillis(), duration.toMillis()));

@@ -39,7 +39,8 @@ final class ClientKeys {
     }
 
     /** Returns the header if a call has to keep it: an unused or implausibly long one would only take memory. */
-    @Nullable CharSequence selectHeader(@Nullable CharSequence authorization) {
+    @Nullable
+    CharSequence selectHeader(@Nullable CharSequence authorization) {
         return required && authorization != null && authorization.length() <= MAX_HEADER_LENGTH ? authorization : null;
     }
 

@@ -50,7 +50,6 @@ final class GrpcConnection extends Http2ConnectionHandler {
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
 
-
     private static final Logger LOG = LoggerFactory.getLogger(GrpcConnection.class);
 
     private final FrontendState state;

@@ -26,7 +26,6 @@ final class GrpcMetadataCall implements GrpcStream {
     /** Up to this size a call needs no reservation, so that health checks pass under any load. */
     private static final int UNRESERVED_BYTES = 256;
 
-
     enum Method {
         SERVER_LIVE,
         SERVER_READY,
@@ -58,7 +57,7 @@ final class GrpcMetadataCall implements GrpcStream {
     private final ByteBuf received = Unpooled.buffer(0);
     private final long arrivalNanos;
     private int messageCount;
-    
+
     private int heldBytes;
     private int reservedBytes;
     private boolean ended;
@@ -89,8 +88,9 @@ final class GrpcMetadataCall implements GrpcStream {
             return;
         }
         if (!reserveOrRefuse(data.readableBytes())) {
- return; }
- received.writeBytes(data);
+            return;
+        }
+        received.writeBytes(data);
         try {
             while (!ended
                     && received.readableBytes() >= PREFIX_BYTES
@@ -164,7 +164,9 @@ final class GrpcMetadataCall implements GrpcStream {
 
     private void writeMessage(MessageLite message) {
         byte[] encoded = message.toByteArray();
- if (!reserveOrRefuse(encoded.length)) { return; }
+        if (!reserveOrRefuse(encoded.length)) {
+            return;
+        }
         grpc.writeMessage(
                 stream,
                 Unpooled.buffer(PREFIX_BYTES + encoded.length)
@@ -177,8 +179,10 @@ final class GrpcMetadataCall implements GrpcStream {
         heldBytes += addedBytes;
         if (heldBytes > UNRESERVED_BYTES) {
             releaseReservation();
-            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES || !state.budget.tryReserve(state.metadataUsage, grpc.getClient().usage, heldBytes)) {
-                endCall(state.createFailure(Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached"));
+            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES
+                    || !state.budget.tryReserve(state.metadataUsage, grpc.getClient().usage, heldBytes)) {
+                endCall(state.createFailure(
+                        Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached"));
                 return false;
             }
             reservedBytes = heldBytes;
@@ -211,6 +215,6 @@ final class GrpcMetadataCall implements GrpcStream {
     @Override
     public void closeStream() {
         ended = true;
- releaseReservation();
+        releaseReservation();
     }
 }

@@ -7,7 +7,8 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 /** Limits the headers of one request, because each takes far more heap than bytes on the wire. */
 final class HeaderCountLimit implements NameValidator<CharSequence> {
     private static final int MAX_HEADER_COUNT = 64;
-    private static final NameValidator<CharSequence> SYNTAX = DefaultHttpHeadersFactory.headersFactory().getNameValidator();
+    private static final NameValidator<CharSequence> SYNTAX =
+            DefaultHttpHeadersFactory.headersFactory().getNameValidator();
 
     private int headerCount;
 

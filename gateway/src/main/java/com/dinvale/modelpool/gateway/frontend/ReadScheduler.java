@@ -13,6 +13,7 @@ final class ReadScheduler {
     private static final long ITERATION_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     /** Stopping and resuming cost a system call each, so a turn has several reads. */
     private static final int READS_PER_TURN = 4;
+
     private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpHeadersFactory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.api.Failure;
@@ -24,10 +22,12 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -59,7 +59,6 @@ final class RestConnection extends HttpRequestDecoder {
     /** A large reply is written, and encrypted, in parts of this size, one per loop iteration. */
     private static final int WRITE_BYTES = 256 << 10;
 
-
     private final FrontendState state;
     private final HttpHandler endpoints;
     private final RestReplies replies;
@@ -83,7 +82,11 @@ final class RestConnection extends HttpRequestDecoder {
     RestConnection(FrontendState state, HttpHandler endpoints, RestReplies replies, Channel channel) {
         HeaderCountLimit limit = new HeaderCountLimit();
         HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
-        super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE).setMaxInitialLineLength(2048).setHeadersFactory(headers).setTrailersFactory(headers));
+        super(new HttpDecoderConfig()
+                .setMaxChunkSize(Integer.MAX_VALUE)
+                .setMaxInitialLineLength(2048)
+                .setHeadersFactory(headers)
+                .setTrailersFactory(headers));
         headerLimit = limit;
         this.state = state;
         this.endpoints = endpoints;
@@ -141,7 +144,9 @@ final class RestConnection extends HttpRequestDecoder {
             startRequest(request);
         } else if (part instanceof HttpContent content) {
             receiving = !(content instanceof LastHttpContent);
- if (!receiving) { headerLimit.reset(); }
+            if (!receiving) {
+                headerLimit.reset();
+            }
             if (call != null) {
                 call.appendBody(content.content());
             } else {
@@ -296,7 +301,9 @@ final class RestConnection extends HttpRequestDecoder {
         if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
             client.channel.writeAndFlush(output).addListener(replyListener);
         } else {
-            client.channel.writeAndFlush(output.readRetainedSlice(WRITE_BYTES)).addListener(written -> state.loop.schedule(0, () -> sendReply(output)));
+            client.channel
+                    .writeAndFlush(output.readRetainedSlice(WRITE_BYTES))
+                    .addListener(written -> state.loop.schedule(0, () -> sendReply(output)));
         }
     }
 

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,7 +185,9 @@ class RestProtocolTest {
 
     @Test
     void limitsTheNumberOfHeaders() throws IOException {
-        assertThat(exchangeText(formatRequest("echo", BODY, "a: b\r\n".repeat(100)))).startsWith("HTTP/1.1 413").contains("64 headers");
+        assertThat(exchangeText(formatRequest("echo", BODY, "a: b\r\n".repeat(100))))
+                .startsWith("HTTP/1.1 413")
+                .contains("64 headers");
     }
 
     @Test
@@ -200,7 +202,11 @@ class RestProtocolTest {
         }
         String replies = exchangeText(requests + formatRequest("NO_CAPACITY", BODY, "Connection: close\r\n"));
         expected.add("HTTP/1.1 429");
-        assertThat(Pattern.compile("HTTP/1.1 \\d+|text-\\d+|\"live\"").matcher(replies).results().map(MatchResult::group)).isEqualTo(expected);
+        assertThat(Pattern.compile("HTTP/1.1 \\d+|text-\\d+|\"live\"")
+                        .matcher(replies)
+                        .results()
+                        .map(MatchResult::group))
+                .isEqualTo(expected);
     }
 
     @Test

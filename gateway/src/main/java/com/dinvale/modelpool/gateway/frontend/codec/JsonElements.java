@@ -101,7 +101,9 @@ final class JsonElements {
         double value;
         if (parser.currentToken().isNumeric()) {
             value = dataType == DataType.FP64 ? parser.getDoubleValue() : parser.getFloatValue();
-        } else if (parser.currentToken() == JsonToken.VALUE_STRING && parser.getStringLength() <= "-Infinity".length() && isNonFinite(parser.getString())) {
+        } else if (parser.currentToken() == JsonToken.VALUE_STRING
+                && parser.getStringLength() <= "-Infinity".length()
+                && isNonFinite(parser.getString())) {
             value = Double.parseDouble(parser.getString());
         } else {
             return false;
