@@ -8,6 +8,9 @@
   </parent>
   <artifactId>modelpool-artifact</artifactId>
   <description>Artifact store, disk cache and peer transfer</description>
+  <properties>
+    <aws.version>2.59.7</aws.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.dinvale.modelpool</groupId>
@@ -18,6 +21,30 @@
       <groupId>com.dinvale.modelpool</groupId>
       <artifactId>modelpool-transport</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${aws.version}</version>
     </dependency>
   </dependencies>
 </project>

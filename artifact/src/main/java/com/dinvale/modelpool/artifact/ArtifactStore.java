@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.artifact.s3.S3Store;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
@@ -28,13 +29,17 @@ public interface ArtifactStore extends AutoCloseable {
 
     /** Opens the store for a node, which presents its certificate if it has one. */
     static ArtifactStore open(StoreLocation location, Security security, @Nullable String token) {
-        return new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), token);
+        return location.isS3()
+                ? S3Store.open(location)
+                : new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), token);
     }
 
     /** Opens the store for a caller that has no certificate. */
     static ArtifactStore openAsClient(StoreLocation location, @Nullable Path authorityFile, @Nullable String token) {
         SSLContext context = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
-        return new StoreClient(location.url(), () -> Optional.ofNullable(context), token);
+        return location.isS3()
+                ? S3Store.open(location)
+                : new StoreClient(location.url(), () -> Optional.ofNullable(context), token);
     }
 
     /** Returns once the file is durable in the store. Pushing it again replaces a damaged copy. */

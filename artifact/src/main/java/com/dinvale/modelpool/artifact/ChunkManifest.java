@@ -63,6 +63,16 @@ public final class ChunkManifest {
         return manifest;
     }
 
+    /** Decodes a manifest that a store keeps under {@code digest}, and throws if it names another. */
+    public static ChunkManifest decodeStored(byte[] encoded, String digest) {
+        ChunkManifest manifest = new ChunkManifest(encoded);
+        if (!manifest.artifact.getDigest().equals(digest)) {
+            throw new OperationFailedException(
+                    "the stored chunk manifest of " + digest + " is that of " + manifest.artifact.getDigest());
+        }
+        return manifest;
+    }
+
     /** A chunk is a small fraction of its artifact, so that each forwarding hop adds little to the transfer time. */
     static int selectChunkBytes(long sizeBytes) {
         return Math.clamp(Long.highestOneBit(sizeBytes / TARGET_CHUNK_COUNT), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);

@@ -93,7 +93,9 @@ public final class StoreClient implements ArtifactStore {
         HttpResponse<InputStream> response =
                 sendRequest(createRequest("/" + digest + "/retain").POST(BodyPublishers.noBody()), 404);
         byte[] body = readBody(response);
-        return response.statusCode() == 404 ? Optional.empty() : Optional.of(new ChunkManifest(body).getArtifact());
+        return response.statusCode() == 404
+                ? Optional.empty()
+                : Optional.of(ChunkManifest.decodeStored(body, digest).getArtifact());
     }
 
     @Override
@@ -114,7 +116,7 @@ public final class StoreClient implements ArtifactStore {
 
     @Override
     public ChunkManifest readManifest(String digest) {
-        return new ChunkManifest(readBody(sendRequest(createRequest("/" + digest + "/manifest"))));
+        return ChunkManifest.decodeStored(readBody(sendRequest(createRequest("/" + digest + "/manifest"))), digest);
     }
 
     @Override

@@ -33,7 +33,8 @@ final class CacheEntry {
     interface Subscriber {
         void onManifest(ChunkManifest manifest);
 
-        void onChunk(int index);
+        /** {@code announced} is false if the peer is to get this chunk through other peers. */
+        void onChunk(int index, boolean announced);
 
         void onDiscarded();
     }
@@ -114,8 +115,11 @@ final class CacheEntry {
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }
 
-    /** Writes a verified chunk. May be repeated after a failure. */
-    void writeChunk(int index, ByteBuf data) throws IOException {
+    /**
+     * Writes a verified chunk; may be repeated after a failure. A chunk {@code fromStore} is announced to one peer only, so that
+     * the swarm's only origin does not spend its link on duplicates.
+     */
+    void writeChunk(int index, ByteBuf data, boolean fromStore) throws IOException {
         if (writer == null || manifest == null) {
             throw new IllegalStateException(digest + " is not open for writing");
         }
@@ -133,7 +137,10 @@ final class CacheEntry {
             complete = true;
         }
         writtenChunks.set(index);
-        List.copyOf(subscribers).forEach(subscriber -> subscriber.onChunk(index));
+        List<Subscriber> current = List.copyOf(subscribers);
+        for (int position = 0; position < current.size(); position++) {
+            current.get(position).onChunk(index, !fromStore || complete || position == index % current.size());
+        }
     }
 
     private void closeWriter() throws IOException {

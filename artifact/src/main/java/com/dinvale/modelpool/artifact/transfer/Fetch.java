@@ -153,8 +153,8 @@ final class Fetch implements ChunkSource.Listener {
         for (int count = sources.size() - currentPeers.size();
                 useStore && count < downloader.getStore().getConnectionCount();
                 count++) {
-            StoreSource source =
-                    new StoreSource(this, downloader.getStore(), getDigest(), manifest == null && count == 0);
+            StoreSource source = new StoreSource(
+                    this, downloader.getStore(), getDigest(), manifest == null && !isReadingStoreManifest());
             sources.add(source);
             source.connect();
         }
@@ -174,6 +174,10 @@ final class Fetch implements ChunkSource.Listener {
             }
         }
         downloader.sendRequests();
+    }
+
+    private boolean isReadingStoreManifest() {
+        return sources.stream().anyMatch(source -> source instanceof StoreSource store && store.isReadingManifest());
     }
 
     private void removeSource(ChunkSource source) {
@@ -254,7 +258,7 @@ final class Fetch implements ChunkSource.Listener {
             if (valid) {
                 source.assignedChunks.clear(index);
                 storeProgressed |= source.getPeerAddress() == null;
-                storeChunk(index, data);
+                storeChunk(index, data, source.getPeerAddress() == null);
             } else {
                 downloader.getMetrics().corruptChunkCount++;
                 source.reportCorruptChunk(index);
@@ -263,11 +267,11 @@ final class Fetch implements ChunkSource.Listener {
         });
     }
 
-    private void storeChunk(int index, ByteBuf data) {
+    private void storeChunk(int index, ByteBuf data, boolean fromStore) {
         stalledTicks = 0;
         while (true) {
             try {
-                entry.writeChunk(index, data);
+                entry.writeChunk(index, data, fromStore);
                 break;
             } catch (IOException e) {
                 // Something else may have filled the disk since the room was reserved.

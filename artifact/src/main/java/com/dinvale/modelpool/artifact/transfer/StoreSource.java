@@ -14,8 +14,9 @@ final class StoreSource extends ChunkSource {
     private static final int REQUEST_CHUNKS = 4;
 
     private final StoreEndpoint endpoint;
-    private final String digest;
-    private final boolean readsManifest;
+    private final URI contentUrl;
+    /** Null if another source reads the manifest. */
+    private final @Nullable URI manifestUrl;
     /** Null while the response in progress is the manifest. */
     private @Nullable ChunkManifest manifest;
 
@@ -27,13 +28,17 @@ final class StoreSource extends ChunkSource {
     StoreSource(Listener listener, StoreEndpoint endpoint, String digest, boolean readsManifest) {
         super(listener);
         this.endpoint = endpoint;
-        this.digest = digest;
-        this.readsManifest = readsManifest;
+        contentUrl = endpoint.getContentUrl(digest);
+        manifestUrl = readsManifest ? endpoint.getManifestUrl(digest) : null;
+    }
+
+    boolean isReadingManifest() {
+        return manifestUrl != null;
     }
 
     void connect() {
         watchConnection(endpoint.connect(
-                endpoint.getContentUrl(digest),
+                contentUrl,
                 opened -> opened.pipeline()
                         .addLast(
                                 new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20), false, false),
@@ -42,8 +47,8 @@ final class StoreSource extends ChunkSource {
 
     @Override
     void onConnected(Channel connected) {
-        if (readsManifest) {
-            sendRequest(endpoint.getManifestUrl(digest), null);
+        if (manifestUrl != null) {
+            sendRequest(manifestUrl, null);
         } else {
             awaitingReply = false;
             listener.onReady();
@@ -86,8 +91,7 @@ final class StoreSource extends ChunkSource {
         nextIndex = firstIndex;
         endIndex = firstIndex + count;
         sendRequest(
-                endpoint.getContentUrl(digest),
-                "bytes=" + known.getChunkOffset(firstIndex) + "-" + (known.getChunkOffset(endIndex) - 1));
+                contentUrl, "bytes=" + known.getChunkOffset(firstIndex) + "-" + (known.getChunkOffset(endIndex) - 1));
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {

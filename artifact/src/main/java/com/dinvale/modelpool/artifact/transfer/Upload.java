@@ -119,8 +119,8 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
     }
 
     @Override
-    public void onChunk(int index) {
-        if (subscription.getAnnounceChunks()) {
+    public void onChunk(int index, boolean announced) {
+        if (announced && subscription.getAnnounceChunks()) {
             gained.add(index);
             server.scheduleAnnouncements();
         }

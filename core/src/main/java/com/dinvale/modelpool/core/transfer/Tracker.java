@@ -187,6 +187,12 @@ public final class Tracker implements AutoCloseable {
         boolean hadPermit = storeReaders.contains(fetch);
         clearSources(fetch);
         Holders holders = getHolders(fetch.digest);
+        if (repeated) {
+            // A stopped worker no longer uses its source's link, even if nobody has reported it.
+            holders.fetches.values().stream()
+                    .filter(other -> !other.worker.isUsable(scheduler.getNanos()))
+                    .forEach(this::releaseUploads);
+        }
         SourceSelector selector = new SourceSelector(fetch, holders, scheduler.getNanos(), random);
         if (fetch.scheme == TransferScheme.SWARM) {
             planSwarmSources(fetch, selector, previousPeers, repeated);

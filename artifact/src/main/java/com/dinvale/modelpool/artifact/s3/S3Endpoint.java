@@ -1,0 +1,96 @@
+package com.dinvale.modelpool.artifact.s3;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.artifact.StoreLocation;
+import com.dinvale.modelpool.artifact.transfer.StoreEndpoint;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
+
+/** Reads an S3 bucket through presigned URLs, so that a worker needs no further threads for it. */
+public final class S3Endpoint implements StoreEndpoint {
+    private static final Duration URL_VALIDITY = Duration.ofHours(12);
+
+    private final S3Layout layout;
+    private final S3Presigner presigner;
+    private final Transport transport;
+    private final @Nullable SslContext tls;
+
+    private S3Endpoint(StoreLocation location, NodeLoop loop) throws SSLException {
+        URI endpoint = location.s3Endpoint();
+        layout = new S3Layout(location);
+        presigner = S3Presigner.builder()
+                .region(Region.of(location.s3Region()))
+                .credentialsProvider(new S3Credentials(location.s3CredentialsFile()))
+                .endpointOverride(endpoint)
+                .serviceConfiguration(S3Configuration.builder()
+                        .pathStyleAccessEnabled(endpoint != null)
+                        .checksumValidationEnabled(false)
+                        .build())
+                .build();
+        // The server is not a node: it gets no node certificate, and is checked against the JVM's authorities.
+        transport = new Transport(loop, Security.LOOPBACK);
+        tls = endpoint != null && endpoint.getScheme().equals("http")
+                ? null
+                : SslContextBuilder.forClient()
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build();
+    }
+
+    /** Returns the interface, so that verifying a caller does not load this class or the SDK. */
+    public static StoreEndpoint create(StoreLocation location, NodeLoop loop) {
+        try {
+            return new S3Endpoint(location, loop);
+        } catch (SSLException e) {
+            throw new OperationFailedException("cannot set up TLS for " + location.url() + ": " + e, e);
+        }
+    }
+
+    @Override
+    public URI getContentUrl(String digest) {
+        return presignKey(layout.getKey(digest, ""));
+    }
+
+    @Override
+    public URI getManifestUrl(String digest) {
+        return presignKey(layout.getKey(digest, S3Layout.MANIFEST));
+    }
+
+    private URI presignKey(String key) {
+        return presigner
+                .presignGetObject(request -> request.signatureDuration(URL_VALIDITY)
+                        .getObjectRequest(
+                                object -> object.bucket(layout.bucket()).key(key)))
+                .httpRequest()
+                .getUri();
+    }
+
+    @Override
+    public int getConnectionCount() {
+        return 8;
+    }
+
+    @Override
+    public CompletableFuture<Channel> connect(URI url, Consumer<Channel> initializer) {
+        Address address = StoreEndpoint.getAddress(url);
+        return transport.connect(address, channel -> {
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
+            }
+            initializer.accept(channel);
+        });
+    }
+}

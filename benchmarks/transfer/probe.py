@@ -1,0 +1,35 @@
+"""Prints the delay of 2 KiB messages over loopback, between the "start" line on standard input and the next line."""
+
+import select
+import socket
+import sys
+import time
+
+PAYLOAD_BYTES = 2048
+
+
+def measure_delays() -> list[float]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = socket.create_connection(listener.getsockname())
+        server = listener.accept()[0]
+    for end in (client, server):
+        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    samples = []
+    while not select.select([sys.stdin], [], [], 0.005)[0]:
+        start = time.perf_counter()
+        client.sendall(bytes(PAYLOAD_BYTES))
+        server.recv(PAYLOAD_BYTES, socket.MSG_WAITALL)
+        # Both directions share the device's queue, so one crossing is what a round trip waits on a duplex link.
+        samples.append((time.perf_counter() - start) * 1000)
+    return sorted(samples)
+
+
+def main() -> None:
+    sys.stdin.readline()
+    samples = measure_delays()
+    p50, p99 = (samples[int(len(samples) * share)] for share in (0.5, 0.99))
+    print(f"request delay p50 {p50:.1f} ms  p99 {p99:.1f} ms  | {sys.stdin.read().strip()}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,187 @@
+package com.dinvale.modelpool.cli.artifact;
+
+import com.dinvale.modelpool.api.*;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.*;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Inspects and cleans the artifact store. */
+@Command(
+        name = "artifacts",
+        description = "List, verify or collect the artifacts in the store.",
+        subcommands = {ArtifactsCommand.ListAll.class, ArtifactsCommand.Verify.class, ArtifactsCommand.Collect.class})
+public final class ArtifactsCommand {
+    /** A subcommand that reports one line, or one JSON object, for each artifact. */
+    abstract static class StoreTask implements Callable<Integer> {
+        @Mixin
+        ClusterOptions cluster = new ClusterOptions();
+
+        @Mixin
+        StoreOptions storeOptions = new StoreOptions();
+
+        @Option(names = "--json", description = "Print JSON.")
+        boolean json;
+
+        private final ObjectNode report = JsonMapper.shared().createObjectNode();
+        private final ArrayNode entries = report.putArray("artifacts");
+
+        abstract int runTask(ArtifactStore store);
+
+        @Override
+        public final Integer call() {
+            try (ArtifactStore store = storeOptions.openStore(cluster)) {
+                int status = runTask(store);
+                if (json) {
+                    System.out.println(report.toPrettyString());
+                }
+                return status;
+            }
+        }
+
+        final void printText(String line) {
+            if (!json) {
+                System.out.println(line);
+            }
+        }
+
+        final ObjectNode addEntry(String digest) {
+            return entries.addObject().put("digest", digest);
+        }
+
+        /** Returns the models that approve each digest, from a linearizable read. */
+        final Map<String, List<String>> readApprovals() {
+            Map<String, List<String>> models = new TreeMap<>();
+            try (AdminClient client = cluster.createAdminClient()) {
+                for (JsonNode model : client.getJson("/v1/pool").required("models")) {
+                    model.required("approved_digests")
+                            .forEach(digest -> models.computeIfAbsent(digest.asString(), unused -> new ArrayList<>())
+                                    .add(model.path("name").asString()));
+                }
+            }
+            return models;
+        }
+    }
+
+    @Command(name = "list", description = "List the stored artifacts and the models that approve them.")
+    static final class ListAll extends StoreTask {
+        @Override
+        int runTask(ArtifactStore store) {
+            Map<String, List<String>> approvals = readApprovals();
+            String format = "%-71s  %12s  %8s  %s";
+            printText(format.formatted("DIGEST", "BYTES", "IDLE", "APPROVED FOR"));
+            for (StoredArtifact artifact : store.listArtifacts()) {
+                List<String> models = approvals.getOrDefault(artifact.digest(), List.of());
+                long minutes = artifact.idleSeconds() / 60;
+                String idle = minutes < 120
+                        ? minutes + "m"
+                        : minutes < 48 * 60 ? minutes / 60 + "h" : minutes / (24 * 60) + "d";
+                printText(format.formatted(
+                        artifact.digest(),
+                        artifact.sizeBytes(),
+                        idle,
+                        models.isEmpty() ? "-" : String.join(",", models)));
+                models.forEach(addEntry(artifact.digest())
+                        .put("size_bytes", artifact.sizeBytes())
+                        .put("idle_seconds", artifact.idleSeconds())
+                        .putArray("models")::add);
+            }
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "verify",
+            description = "Read artifacts and check them against their digests; exit 1 if one is damaged or missing.")
+    static final class Verify extends StoreTask {
+        @Parameters(paramLabel = "DIGEST", description = "Digests to check (default: every stored or approved one).")
+        List<String> digests = new ArrayList<>();
+
+        @Override
+        int runTask(ArtifactStore store) {
+            Set<String> selected =
+                    new TreeSet<>(digests.stream().map(Digests::parseDigest).toList());
+            if (selected.isEmpty()) {
+                selected.addAll(readApprovals().keySet());
+                store.listArtifacts().forEach(artifact -> selected.add(artifact.digest()));
+            }
+            int status = 0;
+            for (Map.Entry<String, String> result : selected.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            ArtifactStore.CONCURRENT_TRANSFERS, digest -> Map.entry(digest, findDamage(store, digest))))
+                    .toList()) {
+                boolean intact = result.getValue().isEmpty();
+                printText(result.getKey() + (intact ? "  OK" : "  FAILED: " + result.getValue()));
+                addEntry(result.getKey()).put("intact", intact).put("error", intact ? null : result.getValue());
+                status = intact ? status : 1;
+            }
+            return status;
+        }
+
+        /** Returns an empty string if the artifact is intact. */
+        private static String findDamage(ArtifactStore store, String digest) {
+            try {
+                store.verifyArtifact(digest);
+                return "";
+            } catch (OperationFailedException e) {
+                return String.valueOf(e.getMessage());
+            }
+        }
+    }
+
+    @Command(
+            name = "gc",
+            description =
+                    "Delete the artifacts that no model approves and that nobody has pushed or approved recently.")
+    static final class Collect extends StoreTask {
+        /** Far longer than an approval takes from its lookup in the store to its commit. */
+        private static final Duration LOWEST_MINIMUM_AGE = Duration.ofMinutes(10);
+
+        @Option(
+                names = "--min-age",
+                paramLabel = "DURATION",
+                description = "Keep what was pushed or approved within this time; at least 10m (default: 24h).")
+        Duration minimumAge = Duration.ofDays(1);
+
+        @Option(names = "--dry-run", description = "Print what would be deleted.")
+        boolean dryRun;
+
+        @Override
+        int runTask(ArtifactStore store) {
+            if (minimumAge.compareTo(LOWEST_MINIMUM_AGE) < 0) {
+                throw new InvalidInputException("--min-age is " + minimumAge.toSeconds()
+                        + " s; it must be at least 10m, so that an approval under way keeps its artifact");
+            }
+            long startNanos = System.nanoTime();
+            Map<String, List<String>> approvals = readApprovals();
+            long totalBytes = 0;
+            int count = 0;
+            for (StoredArtifact artifact : store.listArtifacts()) {
+                // The age counts back from the read of the approvals, however long ago that is by now.
+                Duration idleTime = minimumAge.plusNanos(System.nanoTime() - startNanos);
+                if (!approvals.containsKey(artifact.digest())
+                        && artifact.idleSeconds() >= minimumAge.toSeconds()
+                        && (dryRun || store.deleteArtifact(artifact.digest(), idleTime))) {
+                    printText(artifact.digest() + "  " + artifact.sizeBytes());
+                    addEntry(artifact.digest())
+                            .put("size_bytes", artifact.sizeBytes())
+                            .put("deleted", !dryRun);
+                    totalBytes += artifact.sizeBytes();
+                    count++;
+                }
+            }
+            printText((dryRun ? "Would delete " : "Deleted ") + count + (count == 1 ? " artifact, " : " artifacts, ")
+                    + totalBytes + " bytes.");
+            return 0;
+        }
+    }
+}
