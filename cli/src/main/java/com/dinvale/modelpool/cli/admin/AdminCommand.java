@@ -14,17 +14,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A command that calls the admin API, and prints the result as text or JSON. */
-abstract class AdminCommand implements Runnable {
+public abstract class AdminCommand implements Runnable {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
     @Option(names = "--json", description = "Print JSON.")
-    boolean json;
+    protected boolean json;
 
     /** Runs before the client is created. */
     void prepareCommand() {}
 
-    abstract void runCommand(AdminClient client);
+    protected abstract void runCommand(AdminClient client);
 
     @Override
     public final void run() {
@@ -34,13 +34,13 @@ abstract class AdminCommand implements Runnable {
         }
     }
 
-    final void printResult(Object result, String text) {
+    protected final void printResult(Object result, String text) {
         System.out.println(
                 json ? JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(result) : text);
     }
 
     /** Prints the objects in the list {@code reply[listKey]}, with one column for each of {@code keys}. */
-    final void printTable(JsonNode reply, String listKey, String... keys) {
+    protected final void printTable(JsonNode reply, String listKey, String... keys) {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of(keys).stream().map(key -> key.toUpperCase(Locale.ROOT)).toList());
         reply.path(listKey)
@@ -78,7 +78,7 @@ abstract class AdminCommand implements Runnable {
         return JsonMapper.shared().writeValueAsString(body);
     }
 
-    static String encodeUriPart(String text) {
+    protected static String encodeUriPart(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

@@ -40,7 +40,7 @@ public final class ApplyCommand extends ChangeCommand {
     }
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         printChange(sendChange(
                         client,
                         "/v1/pool",

@@ -25,7 +25,7 @@ public final class ApproveCommand extends EditCommand {
     boolean reapprove;
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         String digest = Digests.parseDigest(digestText);
         editModels(client, name, "approve " + name, reapprove, model -> addApproval(model, digest));
     }

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
         description = "Create the empty policy of a new cluster. Every controller must be running with an empty disk.")
 public final class BootstrapCommand extends AdminCommand {
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         JsonNode result = client.sendRequest("POST", "/v1/bootstrap", "{}").requireSuccess();
         printResult(
                 result,

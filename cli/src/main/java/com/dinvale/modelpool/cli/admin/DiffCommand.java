@@ -23,7 +23,7 @@ public final class DiffCommand extends AdminCommand {
     Path file = Path.of("");
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         PoolFile proposed = PoolFile.readFile(file);
         PoolFile current = GetCommand.fetchPool(client);
         long revision = current.revision().orElseThrow();

@@ -19,7 +19,7 @@ public final class GetCommand extends AdminCommand {
     }
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         PoolFile pool = fetchPool(client);
         printResult(pool.formatTree(), json ? "" : pool.formatYaml().stripTrailing());
     }

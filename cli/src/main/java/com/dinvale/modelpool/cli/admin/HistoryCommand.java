@@ -16,7 +16,7 @@ public final class HistoryCommand extends AdminCommand {
     int limit = 50;
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         JsonNode reply = client.getJson("/v1/history?limit=" + limit);
         List<String> lines = new ArrayList<>();
         for (JsonNode entry : reply.path("history")) {

@@ -28,7 +28,7 @@ public final class KeysCommand {
         List<String> models = new ArrayList<>();
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             createSecret(client, "/v1/keys", Map.of("name", name, "models", models), "key");
         }
     }
@@ -36,7 +36,7 @@ public final class KeysCommand {
     @Command(name = "list", description = "List the keys.")
     static final class ListAll extends AdminCommand {
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             printTable(client.getJson("/v1/keys"), "keys", "name", "models");
         }
     }
@@ -47,7 +47,7 @@ public final class KeysCommand {
         String name = "";
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             printResult(
                     client.sendRequest("DELETE", "/v1/keys/" + encodeUriPart(name), null)
                             .requireSuccess(),

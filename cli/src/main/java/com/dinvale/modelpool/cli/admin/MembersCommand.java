@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
         subcommands = {MembersCommand.Add.class, MembersCommand.Remove.class, MembersCommand.Replace.class})
 public final class MembersCommand extends AdminCommand {
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         printTable(
                 client.getJson("/v1/members"),
                 "members",
@@ -64,7 +64,7 @@ public final class MembersCommand extends AdminCommand {
         List<String> peers = new ArrayList<>();
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             changeMembers(client, List.of(), peers);
         }
     }
@@ -75,7 +75,7 @@ public final class MembersCommand extends AdminCommand {
         List<String> ids = new ArrayList<>();
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             changeMembers(client, ids, List.of());
         }
     }
@@ -92,7 +92,7 @@ public final class MembersCommand extends AdminCommand {
         String peer = "";
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             changeMembers(client, List.of(oldId), List.of(peer));
         }
     }

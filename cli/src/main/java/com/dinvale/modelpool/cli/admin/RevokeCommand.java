@@ -28,7 +28,7 @@ public final class RevokeCommand extends EditCommand {
     private @Nullable String name;
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         digest = Digests.parseDigest(arguments.getLast());
         name = arguments.size() == 2 ? arguments.getFirst() : null;
         editModels(

@@ -34,7 +34,7 @@ public final class RolloutCommand {
         boolean approve;
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             String digest = Digests.parseDigest(digestText);
             editModels(client, name, "rollout start " + name, false, model -> {
                 if (!approve && !ModelSchema.listDigests(model).contains(digest)) {
@@ -54,7 +54,7 @@ public final class RolloutCommand {
         String name = "";
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             // Read once, so that a concurrent undo is not undone in turn.
             JsonNode rollout = fetchRollout(client, name);
             String previous = rollout.path("previous_digest").asString();

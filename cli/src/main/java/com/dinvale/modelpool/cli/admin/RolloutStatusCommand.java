@@ -34,7 +34,7 @@ final class RolloutStatusCommand extends AdminCommand {
             String phase, String reason, String activeDigest, Map<String, Map<String, Integer>> replicaCounts) {}
 
     @Override
-    void runCommand(AdminClient client) {
+    protected void runCommand(AdminClient client) {
         long startNanos = System.nanoTime();
         Progress progress = fetchProgress(client);
         while (wait

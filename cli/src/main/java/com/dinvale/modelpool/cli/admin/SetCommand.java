@@ -31,7 +31,7 @@ public final class SetCommand {
         Double burst;
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             if (rate == null && burst == null) {
                 throw new InvalidInputException("give --rate, --burst or both");
             }
@@ -56,7 +56,7 @@ public final class SetCommand {
         Integer replicas;
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             if (slots == null && replicas == null) {
                 throw new InvalidInputException("give --slots, --replicas or both");
             }

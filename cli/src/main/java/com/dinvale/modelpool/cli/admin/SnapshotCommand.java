@@ -30,7 +30,7 @@ public final class SnapshotCommand {
         Path file = Path.of("");
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             JsonNode backup = client.getJson("/v1/snapshot");
             SecretFiles.writeSecret(file, backup.toPrettyString() + "\n");
             for (Path path : new Path[] {file, file.toAbsolutePath().resolveSibling(".")}) {
@@ -80,7 +80,7 @@ public final class SnapshotCommand {
         boolean reapprove;
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             if (force && dryRun) {
                 throw new InvalidInputException("--force and --dry-run exclude each other");
             }

@@ -25,7 +25,7 @@ public final class TokensCommand {
         String role = "view";
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             createSecret(client, "/v1/tokens", Map.of("name", name, "role", role.toLowerCase(Locale.ROOT)), "token");
         }
     }
@@ -33,7 +33,7 @@ public final class TokensCommand {
     @Command(name = "list", description = "List the named tokens.")
     static final class ListAll extends AdminCommand {
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             printTable(client.getJson("/v1/tokens"), "tokens", "name", "role");
         }
     }
@@ -44,7 +44,7 @@ public final class TokensCommand {
         String name = "";
 
         @Override
-        void runCommand(AdminClient client) {
+        protected void runCommand(AdminClient client) {
             printResult(
                     client.sendRequest("DELETE", "/v1/tokens/" + encodeUriPart(name), null)
                             .requireSuccess(),
