@@ -76,7 +76,9 @@ public final class ScenarioFile {
                     nameOrPath + " is not valid JSON at "
                             + (e.getLocation() == null
                                     ? "its start"
-                                    : e.getLocation().offsetDescription()) + ": " + e.getOriginalMessage(),
+                                    : "line " + e.getLocation().getLineNr() + ", column "
+                                            + e.getLocation().getColumnNr())
+                            + ": " + e.getOriginalMessage(),
                     e);
         } catch (IOException | InvalidInputException e) {
             throw new InvalidInputException(nameOrPath + ": " + e.getMessage(), e);

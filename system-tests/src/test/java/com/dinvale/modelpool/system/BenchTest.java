@@ -1,0 +1,49 @@
+package com.dinvale.modelpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The small tier: ten workers, on as few as two cores. */
+class BenchTest {
+    @Test
+    void smokeScenarioExercisesAndHoldsEveryPromise(@TempDir Path directory) {
+        TestCluster.runModelpool(
+                        "bench",
+                        "smoke",
+                        "--compute",
+                        "wait",
+                        "--size-scale",
+                        "1/256",
+                        "--warm-up",
+                        "5",
+                        "--output",
+                        directory.toString())
+                .requireSuccess();
+        assertThat(directory.resolve("cluster")).doesNotExist();
+        assertThat(directory.resolve("logs/worker-9.log")).exists();
+        JsonNode report = JsonMapper.shared()
+                .readTree(TestCluster.runModelpool(
+                                "check",
+                                "--json",
+                                directory.resolve("history.bin").toString())
+                        .requireSuccess());
+        assertThat(report.path("promises")
+                        .valueStream()
+                        .map(verdict -> verdict.path("status").asString()))
+                .hasSize(7)
+                .containsOnly("HELD");
+        assertThat(report).isEqualTo(JsonMapper.shared().readTree(directory.resolve("report.json")));
+    }
+
+    @Test
+    void unknownScenarioIsAUsageError() {
+        CommandResult result = TestCluster.runModelpool("bench", "no-such-scenario");
+        assertThat(result.exitStatus()).isEqualTo(2);
+        assertThat(result.errors()).contains("no-such-scenario", "month-end");
+    }
+}
