@@ -21,8 +21,11 @@ final class JavaClientSender implements Sender {
 
     JavaClientSender(Gateways gateways, EventLoop loop) {
         this.loop = loop;
-        ModelPoolClient.Builder builder = ModelPoolClient.builder(
-                gateways.getEndpoints().stream().map(Gateways.Endpoint::grpc).toList()).setCallbackExecutor(Runnable::run).setRetryOverloads(false);
+        ModelPoolClient.Builder builder = ModelPoolClient.builder(gateways.getEndpoints().stream()
+                        .map(Gateways.Endpoint::grpc)
+                        .toList())
+                .setCallbackExecutor(Runnable::run)
+                .setRetryOverloads(false);
         Path authorityFile = gateways.findAuthorityFile();
         client = (authorityFile == null ? builder : builder.useTls(authorityFile)).build();
     }

@@ -90,7 +90,9 @@ final class GroupStatistics {
                 latencies.computePercentileMs(50),
                 latencies.computePercentileMs(99),
                 latencies.computePercentileMs(99.9),
-                latencies.computeFinitePercentileMs(50), latencies.computeFinitePercentileMs(99), latencies.computeFiniteMaximumMs(),
+                latencies.computeFinitePercentileMs(50),
+                latencies.computeFinitePercentileMs(99),
+                latencies.computeFiniteMaximumMs(),
                 worstP99,
                 p99BySecond.indexOf(worstP99),
                 refusalLatencies.computePercentileMs(50),
@@ -106,7 +108,11 @@ final class GroupStatistics {
                         latenciesBySecond.stream()
                                 .map(second -> second.computePercentileMs(50))
                                 .toList(),
-                        p99BySecond, latenciesBySecond.stream().map(second -> second.computeFinitePercentileMs(99)).toList(), readyReplicas));
+                        p99BySecond,
+                        latenciesBySecond.stream()
+                                .map(second -> second.computeFinitePercentileMs(99))
+                                .toList(),
+                        readyReplicas));
     }
 
     private static long sumCounts(int[] counts) {

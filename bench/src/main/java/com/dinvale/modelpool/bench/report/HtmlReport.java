@@ -60,8 +60,12 @@ final class HtmlReport {
         report.groups().stream()
                 .filter(group -> !group.priority().equals("critical"))
                 .limit(SvgPlot.MAX_LINES)
-                .forEach(group -> plot.addPanel(group.name() + " latency of results, ms", List.of(Line.createBySecond("p99", group.series().resultP99Ms())), 0));
-plot.addPanel("CPU, cores",
+                .forEach(group -> plot.addPanel(
+                        group.name() + " latency of results, ms",
+                        List.of(Line.createBySecond("p99", group.series().resultP99Ms())),
+                        0));
+        plot.addPanel(
+                "CPU, cores",
                 report.cpu().coresBySecond().entrySet().stream()
                         .map(entry -> Line.createBySecond(entry.getKey(), entry.getValue()))
                         .toList(),
@@ -110,7 +114,11 @@ plot.addPanel("CPU, cores",
                                     .map(violation -> "; " + violation)
                                     .collect(Collectors.joining())));
         }
-        if (!report.expectations().isEmpty()) { page.append("</table>\n<h2>Goals").append(report.expectationsEnforced() ? "" : " (not enforced in this set-up)").append("</h2>\n<table>"); }
+        if (!report.expectations().isEmpty()) {
+            page.append("</table>\n<h2>Goals")
+                    .append(report.expectationsEnforced() ? "" : " (not enforced in this set-up)")
+                    .append("</h2>\n<table>");
+        }
         report.expectations()
                 .forEach(goal -> page.append(formatRow(
                         goal.met(),

@@ -17,12 +17,16 @@ final class Latencies {
     }
 
     /** Returns 0 if there are no values. */
-    double computePercentileMs(double percentile) { return computePercentileMs(percentile, infiniteCount); }
+    double computePercentileMs(double percentile) {
+        return computePercentileMs(percentile, infiniteCount);
+    }
 
-/** Leaves out the requests without a result. */
-double computeFinitePercentileMs(double percentile) { return computePercentileMs(percentile, 0); }
+    /** Leaves out the requests without a result. */
+    double computeFinitePercentileMs(double percentile) {
+        return computePercentileMs(percentile, 0);
+    }
 
-private double computePercentileMs(double percentile, long includedInfiniteCount) {
+    private double computePercentileMs(double percentile, long includedInfiniteCount) {
         long finiteCount = histogram.getTotalCount();
         long rank = (long) Math.ceil((double) (finiteCount + includedInfiniteCount) * percentile / 100 - 1e-9);
         if (rank > finiteCount) {

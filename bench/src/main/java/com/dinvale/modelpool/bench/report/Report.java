@@ -48,7 +48,9 @@ public record Report(
             double p50Ms,
             double p99Ms,
             double p999Ms,
-            double resultP50Ms, double resultP99Ms, double slowestResultMs,
+            double resultP50Ms,
+            double resultP99Ms,
+            double slowestResultMs,
             double worstSecondP99Ms,
             int worstSecond,
             double refusalP50Ms,
@@ -65,7 +67,8 @@ public record Report(
             List<Integer> refused,
             List<Integer> failed,
             List<Double> p50Ms,
-            List<Double> p99Ms, List<Double> resultP99Ms,
+            List<Double> p99Ms,
+            List<Double> resultP99Ms,
             List<Integer> readyReplicas) {}
 
     /** The lag is the time from a request's scheduled send to its send. */

@@ -59,17 +59,30 @@ public final class TextSummary {
 
     private void addGroups(Report report) {
         addLine(
-                "%n%-20s %9s %9s %7s %7s %7s %14s %10s %11s  %s", "model", "offered", "success", "p50 ms", "p99", "p99.9", "worst-s p99", "result p99", "refusal p99", "other replies");
+                "%n%-20s %9s %9s %7s %7s %7s %14s %10s %11s  %s",
+                "model",
+                "offered",
+                "success",
+                "p50 ms",
+                "p99",
+                "p99.9",
+                "worst-s p99",
+                "result p99",
+                "refusal p99",
+                "other replies");
         for (Report.Group group : report.groups()) {
             addLine(
-                    "%-20s %9d %8.4f%% %7s %7s %7s %14s %10s %11s  %s", group.name(),
+                    "%-20s %9d %8.4f%% %7s %7s %7s %14s %10s %11s  %s",
+                    group.name(),
                     group.offered(),
                     100 * group.successRatio(),
                     formatNumber(group.p50Ms()),
                     formatNumber(group.p99Ms()),
                     formatNumber(group.p999Ms()),
                     formatNumber(group.worstSecondP99Ms()) + " @" + group.worstSecond() + "s",
-                    formatNumber(group.resultP99Ms()), formatNumber(group.refusalP99Ms()), joinItems(
+                    formatNumber(group.resultP99Ms()),
+                    formatNumber(group.refusalP99Ms()),
+                    joinItems(
                             group.replies().entrySet().stream()
                                     .filter(entry -> entry.getKey() != ReplyCode.RESULT)
                                     .toList(),
