@@ -15,16 +15,11 @@ import java.util.BitSet;
 
 /**
  * The Linux calls that the JDK lacks. All of them share one downcall handle with four integer registers, because
- * linking a handle costs more than the rest of a model process's start. A thread id of 0 is the calling thread.
+ * linking a handle takes tens of milliseconds. A thread id of 0 is the calling thread.
  */
 @SuppressWarnings("restricted")
 public final class Linux {
-    private static final int PR_SET_PDEATHSIG = 1;
     private static final int PR_SET_TIMERSLACK = 29;
-    private static final int SIGINT = 2;
-    private static final int SIGKILL = 9;
-    private static final int SIGTERM = 15;
-    private static final int SIG_IGN = 1;
     private static final int PRIO_PROCESS = 0;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
@@ -38,19 +33,8 @@ public final class Linux {
 
     private Linux() {}
 
-    /** Has the kernel kill this process when the thread that started it exits, even while it is stopped. */
-    static void killOnParentExit() {
-        callFunction(findFunction("prctl"), PR_SET_PDEATHSIG, SIGKILL, 0);
-    }
-
-    /** A signal to the process group is meant for the worker, which drains its model processes before it kills them. */
-    static void ignoreTerminationSignals() {
-        callFunction(findFunction("signal"), SIGTERM, SIG_IGN, 0);
-        callFunction(findFunction("signal"), SIGINT, SIG_IGN, 0);
-    }
-
-    /** Removes the 50 µs by which the kernel may delay the timers of this thread and of those that it starts. */
-    static void disableTimerSlack() {
+    /** Removes the 50 µs by which the kernel may delay the timers of this thread and of what it starts. */
+    public static void disableTimerSlack() {
         callFunction(findFunction("prctl"), PR_SET_TIMERSLACK, 1, 0);
     }
 
@@ -58,12 +42,6 @@ public final class Linux {
     static long getThreadCpuNanos(MemorySegment timespec) {
         callFunction(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, timespec.address(), 0);
         return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
-    }
-
-    public static int getThreadId() throws IOException {
-        return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
-                .getFileName()
-                .toString());
     }
 
     /** Returns the CPUs on which the calling thread may run. */

@@ -33,7 +33,7 @@ final class ModelChannel {
         writeFrame(startFrame(ModelProtocol.HELLO, 16)
                 .putLong(launchId)
                 .putInt(slotIndex)
-                .putInt(Linux.getThreadId()));
+                .putInt(ThreadIds.getCurrent()));
     }
 
     /** Throws {@link EOFException} when the worker has closed the connection. */

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A model process: one replica, with a thread for each slot of its worker. It exits when a connection closes. */
+/** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
     private static final byte[] EMPTY_BODY = {};
     private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
@@ -30,33 +30,34 @@ public final class ModelMain {
 
     /** Arguments: the runtime, the launch id and the worker's slot count. */
     public static void main(String[] arguments) throws IOException {
-        Linux.killOnParentExit();
-        Linux.ignoreTerminationSignals();
-        Linux.disableTimerSlack();
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
+        // The first connection initializes classes, which the slot threads would otherwise race to do.
+        ModelChannel control = new ModelChannel(process.launchId, ModelProtocol.CONTROL_INDEX);
         for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
             int slotIndex = index;
-            Thread.ofPlatform().name("slot-" + index).daemon().start(() -> process.serveConnection(slotIndex));
+            Thread.ofPlatform().name("slot-" + index).daemon().start(() -> process.serveSlot(slotIndex));
         }
-        process.serveConnection(ModelProtocol.CONTROL_INDEX);
+        process.serveConnection(control);
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
-    private void serveConnection(int slotIndex) {
+    private void serveSlot(int slotIndex) {
         try {
-            ModelChannel channel = new ModelChannel(launchId, slotIndex);
+            serveConnection(new ModelChannel(launchId, slotIndex));
+        } catch (IOException | RuntimeException | Error e) {
+            e.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private void serveConnection(ModelChannel channel) {
+        try {
             while (true) {
                 serveFrame(channel, channel.readFrame());
             }
-        } catch (IOException e) {
-            // The worker has closed the connection, or is gone.
-            if (slotIndex == ModelProtocol.CONTROL_INDEX) {
-                System.exit(0);
-            }
-        } catch (RuntimeException | Error e) {
-            e.printStackTrace();
-            Runtime.getRuntime().halt(1);
+        } catch (IOException expected) {
+            // The worker has closed the connection, or is gone. The process exits with its main thread.
         }
     }
 

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -45,13 +46,16 @@ final class SyntheticModel implements Model {
     }
 
     private static byte[] readFirstLine(MemorySegment contents) {
-        for (long offset = 0; offset < Math.min(contents.byteSize(), MAX_HEADER_BYTES); offset++) {
-            if (contents.get(JAVA_BYTE, offset) == '\n') {
-                return contents.asSlice(0, offset).toArray(JAVA_BYTE);
+        ByteBuffer start = contents.asSlice(0, Math.min(contents.byteSize(), MAX_HEADER_BYTES)).asByteBuffer();
+        for (int offset = 0; offset < start.limit(); offset++) {
+            if (start.get(offset) == '\n') {
+                byte[] line = new byte[offset];
+                start.get(line);
+                return line;
             }
         }
         throw new InvalidInputException("a synthetic artifact starts with a line of JSON, but its first "
-                + Math.min(contents.byteSize(), MAX_HEADER_BYTES) + " bytes have no newline");
+                + start.limit() + " bytes have no newline");
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ThreadIds;
 import java.io.File;
 import java.io.IOException;
 import java.util.BitSet;
@@ -65,7 +66,7 @@ public final class CpuIsolation {
     /** Makes the calling thread a loader, which fetches or hashes artifacts. */
     public void registerLoaderThread() {
         try {
-            int threadId = Linux.getThreadId();
+            int threadId = ThreadIds.getCurrent();
             loaderThreadIds.add(threadId);
             setPriority(threadId, false);
             bindThread(threadId, loaderSlots);

@@ -19,6 +19,13 @@ import tools.jackson.core.JsonParser;
 
 /** The command line of a model process. */
 public final class ModelCommand {
+    /**
+     * The kernel kills the process when the worker dies, even if the process is stopped. A signal to the process group is
+     * meant for the worker, which drains first. Both programs replace themselves with the next.
+     */
+    private static final List<String> WRAPPERS =
+            List.of("setpriv", "--pdeathsig", "KILL", "/usr/bin/env", "--ignore-signal=TERM,INT");
+
     /** See journal/model-process-footprint.md for what each option gains. */
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -35,7 +42,8 @@ public final class ModelCommand {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-CreateCoredumpOnCrash",
             "-XX:+ErrorFileToStderr",
-            "-Xrs",
+            "-XX:-AOTReplayTraining",
+"-Xrs",
             "-Xlog:disable",
             "-Xms4m",
             "-Xmn1m",
@@ -74,7 +82,7 @@ public final class ModelCommand {
 
     /** The process inherits the worker's log, and nothing of its environment or arguments. */
     ProcessBuilder createBuilder(ModelRuntime runtime, long launchId) {
-        List<String> command = new ArrayList<>();
+        List<String> command = new ArrayList<>(WRAPPERS);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {

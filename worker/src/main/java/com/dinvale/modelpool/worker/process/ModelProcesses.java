@@ -59,6 +59,7 @@ public final class ModelProcesses implements AutoCloseable {
         } catch (IOException e) {
             throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
         }
+        launcher.execute(Linux::disableTimerSlack);
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
         watchdog = loop.scheduleRepeating(

@@ -65,7 +65,7 @@ public final class ModelTraining implements ReplicaHost.Events {
     private static Path runTraining(NodeLoop loop, Path directory) throws IOException {
         Path artifact = Files.writeString(
                 directory.resolve("artifact"),
-                "{\"compute_ms\": 1.5, \"load_ms\": 1, \"compute\": \"burn\", \"key\": \"training\"}\n",
+                "{\"compute_ms\": 1.5, \"load_ms\": 1, \"compute\": \"wait\", \"key\": \"training\"}\n",
                 UTF_8);
         Path output = directory.resolve("model.aot");
         ModelCommand command = new ModelCommand(directory.resolve("run"), 1, List.of(), null).withCacheOutput(output);
