@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.tensor.Tensor;
-import java.io.IOException;
 import java.util.List;
 
 /** A loaded model. The thread of every slot calls it, concurrently. */
@@ -12,7 +11,7 @@ interface Model {
      * Computes on the calling thread, and passes the outputs to {@code sink} once. The inputs match the signature; if
      * their values are wrong, it throws {@code InvalidInputException}.
      */
-    void runInference(List<Tensor> inputs, OutputSink sink) throws IOException;
+    void runInference(List<Tensor> inputs, OutputSink sink);
 
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
@@ -22,8 +21,13 @@ interface Model {
         return 0;
     }
 
+    /** Returns how long after its arrival a request is answered at the earliest. */
+    default long getMinServiceNanos() {
+        return 0;
+    }
+
     /** Receives outputs that are valid only during the call. */
     interface OutputSink {
-        void writeOutputs(List<Tensor> outputs) throws IOException;
+        void writeOutputs(List<Tensor> outputs);
     }
 }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.EOFException;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ final class ModelChannel {
     private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
     private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
+    private ByteBuffer reply = output;
+
     /** Holds the frames that exceed the buffers, until the next read. */
     private @Nullable Arena largeFrames;
 
@@ -30,10 +34,8 @@ final class ModelChannel {
 
     ModelChannel(long launchId, int slotIndex) throws IOException {
         socket = SocketChannel.open(UnixDomainSocketAddress.of(ModelProtocol.SOCKET_NAME));
-        writeFrame(startFrame(ModelProtocol.HELLO, 16)
-                .putLong(launchId)
-                .putInt(slotIndex)
-                .putInt(ThreadIds.getCurrent()));
+        startFrame(ModelProtocol.HELLO, 16).putLong(launchId).putInt(slotIndex).putInt(ThreadIds.getCurrent());
+        sendReply();
     }
 
     /** Throws {@link EOFException} when the worker has closed the connection. */
@@ -81,39 +83,36 @@ final class ModelChannel {
 
     private ByteBuffer startFrame(byte kind, int bodyBytes) {
         int frameBytes = ModelProtocol.PREFIX_BYTES + bodyBytes;
-        return (frameBytes <= BUFFER_BYTES ? output.clear() : allocateLargeFrame(frameBytes))
-                .putInt(bodyBytes)
-                .put(kind);
+        reply = frameBytes <= BUFFER_BYTES
+                ? output.clear().order(ByteOrder.BIG_ENDIAN)
+                : allocateLargeFrame(frameBytes);
+        return reply.putInt(bodyBytes).put(kind);
     }
 
-    void writeBytes(byte kind, byte[] body) throws IOException {
-        writeFrame(startFrame(kind, body.length).put(body));
+    /** Replaces the frame that {@link #sendReply} sends. */
+    void setReply(byte kind, byte[] body) {
+        startFrame(kind, body.length).put(body);
     }
 
-    void writeText(byte kind, String text) throws IOException {
-        writeBytes(
+    void setTextReply(byte kind, String text) {
+        setReply(
                 kind,
                 text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)).getBytes(UTF_8));
     }
 
-    void writeResult(List<Tensor> outputs) throws IOException {
+    void setResultReply(List<Tensor> outputs) {
         int bodyBytes = TensorBatch.getEncodedSize(outputs);
         if (bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
-            writeText(
-                    ModelProtocol.INVALID_INPUT,
-                    "the outputs for these inputs have " + bodyBytes + " bytes; the limit is "
-                            + ModelProtocol.MAX_BODY_BYTES);
-            return;
+            throw new InvalidInputException("the outputs for these inputs have " + bodyBytes + " bytes; the limit is "
+                    + ModelProtocol.MAX_BODY_BYTES);
         }
-        ByteBuffer frame = startFrame(ModelProtocol.RESULT, bodyBytes).duplicate();
-        TensorBatch.encodeTensors(outputs, frame);
-        writeFrame(frame);
+        TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
     }
 
-    private void writeFrame(ByteBuffer frame) throws IOException {
-        frame.flip();
-        while (frame.hasRemaining()) {
-            socket.write(frame);
+    void sendReply() throws IOException {
+        reply.flip();
+        while (reply.hasRemaining()) {
+            socket.write(reply);
         }
     }
 }

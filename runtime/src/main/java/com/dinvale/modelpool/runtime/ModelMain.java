@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
@@ -55,31 +56,34 @@ public final class ModelMain {
         try {
             while (true) {
                 serveFrame(channel, channel.readFrame());
+                channel.sendReply();
             }
         } catch (IOException expected) {
             // The worker has closed the connection, or is gone. The process exits with its main thread.
         }
     }
 
-    private void serveFrame(ModelChannel channel, ModelChannel.Frame frame) throws IOException {
+    private void serveFrame(ModelChannel channel, ModelChannel.Frame frame) {
         try {
             switch (frame.kind()) {
-                case ModelProtocol.LOAD -> channel.writeBytes(ModelProtocol.LOADED, loadModel(frame.body()));
+                case ModelProtocol.LOAD -> channel.setReply(ModelProtocol.LOADED, loadModel(frame.body()));
                 case ModelProtocol.REQUEST ->
-                    runRequest(Objects.requireNonNull(model, "model"), frame.body(), channel::writeResult);
-                default -> channel.writeBytes(ModelProtocol.PROBE, EMPTY_BODY);
+                    runRequest(Objects.requireNonNull(model, "model"), frame.body(), channel::setResultReply);
+                default -> channel.setReply(ModelProtocol.PROBE, EMPTY_BODY);
             }
         } catch (InvalidInputException e) {
-            channel.writeText(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
+            channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException | LinkageError e) {
-            channel.writeText(ModelProtocol.FAILED, e.toString());
+            channel.setTextReply(ModelProtocol.FAILED, e.toString());
         }
     }
 
-    private static void runRequest(Model loaded, ByteBuffer batch, Model.OutputSink sink) throws IOException {
+    private static void runRequest(Model loaded, ByteBuffer batch, Model.OutputSink sink) {
+        long startNanos = System.nanoTime();
         List<Tensor> inputs = TensorBatch.decodeTensors(batch);
         loaded.getSignature().checkInputs(inputs);
         loaded.runInference(inputs, sink);
+        sleepUntil(startNanos + loaded.getMinServiceNanos());
     }
 
     /** Returns the body of the {@code LOADED} frame. */
@@ -97,12 +101,12 @@ public final class ModelMain {
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
         loaded.getSignature().writeTo(output);
-        SyntheticModel.sleepUntil(handOverNanos + loaded.getMinLoadNanos());
+        sleepUntil(handOverNanos + loaded.getMinLoadNanos());
         return reply.toByteArray();
     }
 
     /** Runs a request through the same code as a slot does, and returns its duration. */
-    private static long warmUp(Model loaded) throws IOException {
+    private static long warmUp(Model loaded) {
         ByteBuffer batch = encodeTensors(loaded.createWarmUpInputs());
         long startNanos = System.nanoTime();
         try {
@@ -118,5 +122,11 @@ public final class ModelMain {
         ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(tensors));
         TensorBatch.encodeTensors(tensors, batch);
         return batch.flip();
+    }
+
+    private static void sleepUntil(long endNanos) {
+        for (long nanos = endNanos - System.nanoTime(); nanos > 0; nanos = endNanos - System.nanoTime()) {
+            LockSupport.parkNanos(nanos);
+        }
     }
 }

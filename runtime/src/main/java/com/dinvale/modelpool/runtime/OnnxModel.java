@@ -107,7 +107,7 @@ final class OnnxModel implements Model {
     }
 
     @Override
-    public void runInference(List<Tensor> inputs, OutputSink sink) throws IOException {
+    public void runInference(List<Tensor> inputs, OutputSink sink) {
         Map<String, OnnxTensor> feeds = new HashMap<>();
         try (Arena arena = Arena.ofConfined()) {
             try {

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.api.Digests;
@@ -16,12 +15,11 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /** A model with a chosen size, load time and compute time. It answers with the SHA-256 of its header and the input. */
 final class SyntheticModel implements Model {
     private static final int MAX_HEADER_BYTES = 1 << 20;
-    private static final int WARM_UP_INPUT_BYTES = 16 << 10;
+    private static final int WARM_UP_INPUT_BYTES = 8 << 10;
     private static final Signature SIGNATURE = new Signature(
             "synthetic",
             List.of(new Signature.Entry("input", DataType.BYTES, List.of(1L))),
@@ -46,7 +44,8 @@ final class SyntheticModel implements Model {
     }
 
     private static byte[] readFirstLine(MemorySegment contents) {
-        ByteBuffer start = contents.asSlice(0, Math.min(contents.byteSize(), MAX_HEADER_BYTES)).asByteBuffer();
+        ByteBuffer start = contents.asSlice(0, Math.min(contents.byteSize(), MAX_HEADER_BYTES))
+                .asByteBuffer();
         for (int offset = 0; offset < start.limit(); offset++) {
             if (start.get(offset) == '\n') {
                 byte[] line = new byte[offset];
@@ -73,28 +72,29 @@ final class SyntheticModel implements Model {
         return List.of(Tensor.createBytes("input", new byte[WARM_UP_INPUT_BYTES]));
     }
 
+    @Override
+    public long getMinServiceNanos() {
+        return header.burn() ? 0 : header.computeNanos();
+    }
+
     /** Hashing the input is part of the compute time. */
     @Override
-    public void runInference(List<Tensor> inputs, OutputSink sink) throws IOException {
-        List<Tensor> outputs;
-        if (header.burn()) {
-            try (Arena arena = Arena.ofConfined()) {
-                MemorySegment timespec = arena.allocate(16, 8);
-                long endNanos = Linux.getThreadCpuNanos(timespec) + header.computeNanos();
-                outputs = computeOutputs(inputs);
-                // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
-                for (long remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec);
-                        remainingNanos > 0;
-                        remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec)) {
-                    spinUntil(System.nanoTime() + remainingNanos);
-                }
-            }
-        } else {
-            long endNanos = System.nanoTime() + header.computeNanos();
-            outputs = computeOutputs(inputs);
-            sleepUntil(endNanos);
+    public void runInference(List<Tensor> inputs, OutputSink sink) {
+        if (!header.burn()) {
+            sink.writeOutputs(computeOutputs(inputs));
+            return;
         }
-        sink.writeOutputs(outputs);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment timespec = arena.allocate(16, 8);
+            long endNanos = Linux.getThreadCpuNanos(timespec) + header.computeNanos();
+            sink.writeOutputs(computeOutputs(inputs));
+            // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
+            for (long remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec);
+                    remainingNanos > 0;
+                    remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec)) {
+                spinUntil(System.nanoTime() + remainingNanos);
+            }
+        }
     }
 
     private List<Tensor> computeOutputs(List<Tensor> inputs) {
@@ -108,12 +108,6 @@ final class SyntheticModel implements Model {
     private static void spinUntil(long endNanos) {
         while (System.nanoTime() - endNanos < 0) {
             // Burns CPU time.
-        }
-    }
-
-    static void sleepUntil(long endNanos) {
-        for (long nanos = endNanos - System.nanoTime(); nanos > 0; nanos = endNanos - System.nanoTime()) {
-            LockSupport.parkNanos(nanos);
         }
     }
 }

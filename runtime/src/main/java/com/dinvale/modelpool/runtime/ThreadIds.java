@@ -9,7 +9,8 @@ public final class ThreadIds {
     private ThreadIds() {}
 
     public static int getCurrent() throws IOException {
-        return Integer.parseInt(
-                Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
+        return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                .getFileName()
+                .toString());
     }
 }

@@ -56,6 +56,7 @@ public final class WorkerNode implements RunningNode {
 
     /** Returns once the worker listens on all of its ports. */
     public static WorkerNode start(NodeSettings node, WorkerSettings settings) {
+        DispatchWarmUp.runAttempts();
         NodeLoop loop = new NodeLoop("worker");
         try {
             return loop.callAndWait(() -> new WorkerNode(loop, node, settings));

@@ -247,10 +247,19 @@ class ModelProcessTest {
 
         String exclusiveCpu = Integer.toString(cpus[0]);
         WorkerFixture.waitUntil(
-                "the critical process to be bound",
-                () -> readStatusField(critical, "Cpus_allowed_list").equals(exclusiveCpu));
-        assertThat(readStatusField(standard, "Cpus_allowed_list").split("[,-]")).doesNotContain(exclusiveCpu);
+                "only the critical model's first slot to use CPU " + exclusiveCpu,
+                () -> listThreadsOnCpu(critical, exclusiveCpu).equals(List.of("slot-0")));
+        // The scheduler gives this thread no request while the slot is exclusive.
+        assertThat(listThreadsOnCpu(standard, exclusiveCpu)).containsExactly("slot-0");
         assertThat(readNice(standard)).isGreaterThan(readNice(critical));
+    }
+
+    private static List<String> listThreadsOnCpu(Path procDirectory, String lowestCpu) {
+        return Stream.of(procDirectory.resolve("task").toFile().listFiles())
+                .filter(thread ->
+                        readStatusField(thread.toPath(), "Cpus_allowed_list").matches(lowestCpu + "([,-].*)?"))
+                .map(thread -> readStatusField(thread.toPath(), "Name"))
+                .toList();
     }
 
     private static int readNice(Path procDirectory) throws IOException {

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Keeps other work off the CPU time of critical models.
  *
  * <ul>
- *   <li>Affinity, if the worker has exactly one CPU per slot: each slot is a CPU. Loads and a model process's other
- *       threads run on the replica's exclusive slots if it has any, and otherwise on the shared slots.
+ *   <li>Affinity, if the worker has exactly one CPU per slot: each slot is a CPU. A load runs on the replica's
+ *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
  *       slot cannot starve it.

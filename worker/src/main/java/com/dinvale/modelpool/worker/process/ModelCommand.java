@@ -30,7 +30,6 @@ public final class ModelCommand {
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=1",
             "-XX:-UsePerfData",
             "-XX:ReservedCodeCacheSize=16m",
@@ -43,11 +42,25 @@ public final class ModelCommand {
             "-XX:-CreateCoredumpOnCrash",
             "-XX:+ErrorFileToStderr",
             "-XX:-AOTReplayTraining",
-"-Xrs",
+            "-Xrs",
             "-Xlog:disable",
             "-Xms4m",
             "-Xmn1m",
             "-Xmx1g");
+
+    /**
+     * C2 hashes a large input six times faster, and adds a thread and a quarter to the CPU time of a start. That counts
+     * only for models so small that hundreds share a machine. The thresholds keep C2 out of the start itself.
+     */
+    private static final long C2_MIN_MEMORY_BYTES = 32 << 20;
+
+    private static final List<String> C1_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+    private static final List<String> C2_OPTIONS = List.of(
+            "-XX:CICompilerCount=2",
+            "-XX:Tier4InvocationThreshold=100000",
+            "-XX:Tier4MinInvocationThreshold=100000",
+            "-XX:Tier4CompileThreshold=1000000",
+            "-XX:Tier4BackEdgeThreshold=100000000");
 
     private final Path workingDirectory;
     private final int slotCount;
@@ -81,10 +94,11 @@ public final class ModelCommand {
     }
 
     /** The process inherits the worker's log, and nothing of its environment or arguments. */
-    ProcessBuilder createBuilder(ModelRuntime runtime, long launchId) {
+    ProcessBuilder createBuilder(ModelRuntime runtime, long memoryBytes, long launchId) {
         List<String> command = new ArrayList<>(WRAPPERS);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
+        command.addAll(memoryBytes < C2_MIN_MEMORY_BYTES ? C1_OPTIONS : C2_OPTIONS);
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }

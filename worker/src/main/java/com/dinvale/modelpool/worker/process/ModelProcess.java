@@ -97,7 +97,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         owner.launcher.execute(() -> {
             try {
                 Process child = owner.command
-                        .createBuilder(ModelRuntime.parseName(runtimeName), launchId)
+                        .createBuilder(ModelRuntime.parseName(runtimeName), memoryBytes, launchId)
                         .start();
                 if (!critical) {
                     owner.isolation.setProcessPriority(child.pid(), false);
@@ -214,7 +214,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         Process child = process;
         if (child != null && !stopped) {
             Map<Integer, Integer> slotThreads = Map.copyOf(slotByThreadId);
-            BitSet homeSlots = exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots;
+            BitSet homeSlots = ready || exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots;
             owner.launcher.execute(() -> {
                 if (child.isAlive()) {
                     owner.isolation.bindProcess(child.pid(), slotThreads, homeSlots);
@@ -291,6 +291,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         reportFinding(sample == null ? null : watchdog.checkMemory(sample, 0));
         if (!stopped) {
             ready = true;
+            owner.updateAffinities();
             watchdog.recordServiceTime(warmUpNanos);
             events.onReady(
                     ModelSignature.newBuilder()

@@ -1,0 +1,280 @@
+package com.dinvale.modelpool.core.residency;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Cancel;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.DesiredReplica;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.Payloads;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A worker core on a virtual clock, with fake processes. A payload is its attempt's id, and every digest is "d". */
+final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
+    static final long MILLI = 1_000_000;
+    static final long SERVICE_NANOS = 10 * MILLI;
+    static final long LOAD_NANOS = 100 * MILLI;
+    static final long MODEL_BYTES = 100;
+    static final String DIGEST = "d";
+
+    record Start(long attemptId, String model, int slotIndex, long nanos) {}
+
+    final VirtualScheduler clock = new VirtualScheduler();
+    final WorkerCore<Long> core;
+    final List<FakeProcess> processes = new ArrayList<>();
+    final List<Start> starts = new ArrayList<>();
+    final List<WorkerMessage> messages = new ArrayList<>();
+    final Map<Long, WorkerMessage> replies = new LinkedHashMap<>();
+    final List<ReplicaFailure> failures = new ArrayList<>();
+    final Set<Long> unreleasedPayloads = new HashSet<>();
+    final Map<String, ModelPolicy> models = new LinkedHashMap<>();
+    DispatchEndpoint<Long>.Session session;
+    WorkerReport report = WorkerReport.getDefaultInstance();
+    boolean leaderConnected = true;
+    long exitNanos = MILLI;
+    long lastAttemptId;
+    Runnable onStart = () -> {};
+    private long sequence;
+
+    FakeWorker(int slotCount, int replicaCapacity, int maxModels) {
+        WorkerSpec spec = WorkerSpec.newBuilder()
+                .setSlotCount(slotCount)
+                .setMemoryBytes(replicaCapacity * MODEL_BYTES)
+                .setMaxModels(maxModels)
+                .build();
+        core = new WorkerCore<>("worker", spec, clock, this, this, sent -> {
+            if (leaderConnected) {
+                report = sent;
+                failures.addAll(sent.getFailuresList());
+            }
+            return leaderConnected;
+        });
+        session = core.getEndpoint().openSession((message, payload) -> {
+            messages.add(message);
+            if (payload != null) {
+                release(payload);
+            }
+            long attemptId =
+                    message.getCompleted().getAttemptId() + message.getRefused().getAttemptId();
+            if (attemptId != 0 && replies.put(attemptId, message) != null) {
+                throw new AssertionError("attempt " + attemptId + " has two replies");
+            }
+        });
+    }
+
+    /** The name's first letter gives the priority: c for critical, b for bulk, any other for standard. */
+    void approveModel(String name) {
+        models.put(
+                name,
+                ModelPolicy.newBuilder()
+                        .setName(name)
+                        .setPriority(
+                                name.startsWith("c")
+                                        ? Priority.CRITICAL
+                                        : name.startsWith("b") ? Priority.BULK : Priority.STANDARD)
+                        .setMemoryBytes(MODEL_BYTES)
+                        .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST))
+                        .build());
+        relayPolicy();
+    }
+
+    void revokeModel(String name) {
+        models.remove(name);
+        relayPolicy();
+    }
+
+    private void relayPolicy() {
+        session.onMessage(
+                GatewayMessage.newBuilder()
+                        .setPolicyUpdate(PolicyUpdate.newBuilder()
+                                .setPolicy(Policy.newBuilder()
+                                        .setRevision(++sequence)
+                                        .addAllModels(models.values())))
+                        .build(),
+                null);
+    }
+
+    static DesiredReplica createDesired(String name, ReplicaClass replicaClass, int exclusiveSlots, double share) {
+        return DesiredReplica.newBuilder()
+                .setModel(name)
+                .setDigest(DIGEST)
+                .setReplicaClass(replicaClass)
+                .setExclusiveSlots(exclusiveSlots)
+                .setReservedShare(share)
+                .build();
+    }
+
+    static Eviction createEviction(String name, Eviction.Cause cause) {
+        return Eviction.newBuilder()
+                .setModel(name)
+                .setDigest(DIGEST)
+                .setCause(cause)
+                .build();
+    }
+
+    void applyAssignment(List<Eviction> evictions, DesiredReplica... replicas) {
+        core.applyAssignment(Assignment.newBuilder()
+                .setTerm(2)
+                .setSequence(++sequence)
+                .addAllEvictions(evictions)
+                .addAllReplicas(List.of(replicas))
+                .build());
+    }
+
+    /** Approves and loads a model, which is pinned if it has a reserve. */
+    void loadModel(String name, int exclusiveSlots, double share) {
+        approveModel(name);
+        ReplicaClass replicaClass = exclusiveSlots + share > 0 ? ReplicaClass.PINNED : ReplicaClass.ELASTIC;
+        applyAssignment(List.of(), createDesired(name, replicaClass, exclusiveSlots, share));
+        clock.advanceBy(LOAD_NANOS);
+    }
+
+    List<String> listReplicas() {
+        return core.listReplicas().stream()
+                .map(replica -> replica.getModel() + " " + replica.getState())
+                .toList();
+    }
+
+    long sendDispatch(String model) {
+        return sendDispatch(model, DispatchMode.QUEUE, 10_000 * MILLI);
+    }
+
+    long sendDispatch(String model, DispatchMode mode, long timeoutNanos) {
+        long attemptId = ++lastAttemptId;
+        unreleasedPayloads.add(attemptId);
+        session.onMessage(
+                GatewayMessage.newBuilder()
+                        .setDispatch(Dispatch.newBuilder()
+                                .setAttemptId(attemptId)
+                                .setModel(model)
+                                .setDigest(DIGEST)
+                                .setMode(mode)
+                                .setDeadlineNanos(clock.getNanos() + timeoutNanos))
+                        .build(),
+                attemptId);
+        return attemptId;
+    }
+
+    void sendCancel(long attemptId) {
+        session.onMessage(
+                GatewayMessage.newBuilder()
+                        .setCancel(Cancel.newBuilder().setAttemptId(attemptId))
+                        .build(),
+                null);
+    }
+
+    /** Returns the status or the cause of the attempt's reply, or PENDING. */
+    String getOutcome(long attemptId) {
+        WorkerMessage reply = replies.get(attemptId);
+        if (reply == null) {
+            return "PENDING";
+        }
+        return reply.hasCompleted()
+                ? reply.getCompleted().getStatus().name()
+                : reply.getRefused().getCause().name();
+    }
+
+    List<FakeProcess> listLiveProcesses() {
+        return processes.stream().filter(process -> process.live).toList();
+    }
+
+    @Override
+    public int getByteCount(Long payload) {
+        return 1;
+    }
+
+    @Override
+    public void release(Long payload) {
+        if (!unreleasedPayloads.remove(payload)) {
+            throw new AssertionError("payload " + payload + " is released twice");
+        }
+    }
+
+    @Override
+    public Instance<Long> createInstance(
+            ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
+        processes.add(new FakeProcess(model.getName(), events));
+        return processes.getLast();
+    }
+
+    final class FakeProcess implements Instance<Long> {
+        final String model;
+        final Events events;
+        final BitSet busySlots = new BitSet();
+        BitSet exclusiveSlots = new BitSet();
+        long serviceNanos = SERVICE_NANOS;
+        boolean live;
+        boolean stopped;
+
+        FakeProcess(String model, Events events) {
+            this.model = model;
+            this.events = events;
+        }
+
+        @Override
+        public void startProcess() {
+            live = true;
+            clock.schedule(0, events::onLoading);
+            clock.schedule(LOAD_NANOS, () -> events.onReady(ModelSignature.getDefaultInstance(), SERVICE_NANOS));
+        }
+
+        @Override
+        public void stopProcess() {
+            stopped = true;
+            busySlots.clear();
+            clock.schedule(exitNanos, () -> {
+                live = false;
+                events.onExited();
+            });
+        }
+
+        @Override
+        public void setExclusiveSlots(BitSet slotIndexes) {
+            exclusiveSlots = slotIndexes;
+        }
+
+        @Override
+        public void execute(int slotIndex, Long input, Completion<Long> completion) {
+            for (FakeProcess other : processes) {
+                if (stopped
+                        || other.busySlots.get(slotIndex)
+                        || (other != this && other.exclusiveSlots.get(slotIndex))) {
+                    throw new AssertionError(model + " may not run on slot " + slotIndex);
+                }
+            }
+            busySlots.set(slotIndex);
+            starts.add(new Start(input, model, slotIndex, clock.getNanos()));
+            onStart.run();
+            clock.schedule(serviceNanos, () -> {
+                busySlots.clear(slotIndex);
+                completion.complete(Completed.Status.OK, "", input);
+            });
+        }
+
+        @Override
+        public void probe(Runnable onReply) {
+            clock.schedule(MILLI, onReply);
+        }
+    }
+}

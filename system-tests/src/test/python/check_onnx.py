@@ -1,0 +1,114 @@
+"""Creates the ONNX models of OnnxRuntimeTest, and compares the pool's outputs with onnxruntime's.
+
+Usage: check_onnx.py create DIRECTORY, or check_onnx.py check DIRECTORY HTTP_ADDRESS GRPC_ADDRESS.
+"""
+
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+import onnxruntime
+import tritonclient.grpc
+import tritonclient.http
+from numpy.typing import NDArray
+from onnx import TensorProto, helper, numpy_helper
+from tritonclient.utils import InferenceServerException, np_to_triton_dtype
+
+Tensors = dict[str, NDArray[Any]]
+INPUT_TYPES = ["BOOL", "UINT8", "INT8", "INT16", "INT32", "INT64", "FLOAT16", "FLOAT", "DOUBLE", "STRING"]
+OUTPUT_ONLY_TYPES = ["UINT16", "UINT32", "UINT64"]
+
+
+def save_graph(graph: onnx.GraphProto, directory: Path) -> None:
+    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
+    onnx.save(model, directory / f"{graph.name}.onnx")
+
+
+def describe_matrix(name: str, type_name: str) -> onnx.ValueInfoProto:
+    return helper.make_tensor_value_info(name, getattr(TensorProto, type_name), [None, None])
+
+
+def create_models(directory: Path) -> None:
+    nodes = [helper.make_node("Transpose", [name], [f"out_{name}"]) for name in INPUT_TYPES]
+    nodes += [helper.make_node("Cast", ["UINT8"], [f"out_{n}"], to=getattr(TensorProto, n)) for n in OUTPUT_ONLY_TYPES]
+    inputs = [describe_matrix(name, name) for name in INPUT_TYPES]
+    outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES + OUTPUT_ONLY_TYPES]
+    save_graph(helper.make_graph(nodes, "datatypes", inputs, outputs), directory)
+
+    # Fills a matrix of the requested shape and squares it, which takes memory and time.
+    one = numpy_helper.from_array(np.ones(1, np.float32))
+    nodes = [
+        helper.make_node("ConstantOfShape", ["shape"], ["matrix"], value=one),
+        helper.make_node("MatMul", ["matrix", "matrix"], ["square"]),
+        helper.make_node("ReduceSum", ["square"], ["sum"]),
+    ]
+    inputs = [helper.make_tensor_value_info("shape", TensorProto.INT64, [2])]
+    save_graph(helper.make_graph(nodes, "greedy", inputs, [describe_matrix("sum", "FLOAT")]), directory)
+
+
+def run_inference(protocol: Any, client: Any, model: str, tensors: Tensors) -> Any:
+    inputs = []
+    for name, array in tensors.items():
+        inputs.append(protocol.InferInput(name, list(array.shape), np_to_triton_dtype(array.dtype)))
+        inputs[-1].set_data_from_numpy(array)
+    return client.infer(model, inputs)
+
+
+def compare_outputs(protocol: Any, client: Any, directory: Path, model: str, tensors: Tensors) -> None:
+    session = onnxruntime.InferenceSession(directory / f"{model}.onnx")
+    result = run_inference(protocol, client, model, tensors)
+    for output, expected in zip(session.get_outputs(), session.run(None, tensors), strict=True):
+        actual = result.as_numpy(output.name)
+        assert (actual.shape, actual.dtype) == (expected.shape, expected.dtype), (output.name, actual, expected)
+        if expected.dtype == object:
+            texts = [item.decode() if isinstance(item, bytes) else item for item in actual.flat]
+            assert texts == list(expected.flat), (texts, expected)
+        else:
+            np.testing.assert_allclose(actual, expected, rtol=1e-4, atol=1e-7)
+
+
+def expect_error(protocol: Any, client: Any, model: str, tensors: Tensors, *fragments: str) -> None:
+    try:
+        run_inference(protocol, client, model, tensors)
+    except InferenceServerException as error:
+        message = str(error)
+    else:
+        raise AssertionError(f"{model} accepted {tensors}")
+    assert all(fragment in message for fragment in fragments), message
+
+
+def create_matrices(row_count: int) -> Tensors:
+    values = np.random.default_rng(2).integers(100, size=(row_count, 3))
+    tensors = {n: values.astype(helper.tensor_dtype_to_np_dtype(getattr(TensorProto, n))) for n in INPUT_TYPES}
+    tensors["STRING"] = np.array([["", "reçu 請求書", "\U0001f9fe"], ["a", "b", "c"]], dtype=object)[:row_count]
+    return tensors
+
+
+def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
+    onnxruntime.disable_telemetry_events()
+    features = np.random.default_rng(3).normal(scale=3, size=(5000, 4)).astype(np.float32)
+    for protocol, address in [(tritonclient.http, http_address), (tritonclient.grpc, grpc_address)]:
+        client = protocol.InferenceServerClient(address)
+        assert "probabilities" in str(client.get_model_metadata("classifier"))
+        for batch_size in [1, 7, 5000]:
+            compare_outputs(protocol, client, directory, "classifier", {"features": features[:batch_size]})
+        for row_count in [2, 0]:
+            compare_outputs(protocol, client, directory, "datatypes", create_matrices(row_count))
+        expect_error(protocol, client, "classifier", {"features": features[:, :3]}, "BAD_REQUEST", "[-1, 4]")
+        expect_error(protocol, client, "classifier", {"features": features.astype(np.float64)}, "BAD_REQUEST", "FP32")
+        expect_error(protocol, client, "greedy", {"shape": np.array([2, 3])}, "BAD_REQUEST", "MatMul")
+        binary = create_matrices(2) | {"STRING": np.array([[b"\xff"]], dtype=object)}
+        expect_error(protocol, client, "datatypes", binary, "BAD_REQUEST", "UTF-8")
+
+    expect_error(protocol, client, "greedy", {"shape": np.array([8000, 8000])})
+    compare_outputs(protocol, client, directory, "classifier", {"features": features})
+    print("all outputs match")
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "create":
+        create_models(Path(sys.argv[2]))
+    else:
+        check_models(Path(sys.argv[2]), sys.argv[3], sys.argv[4])
