@@ -4,6 +4,7 @@ import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.gateway.backend.RoutingMetrics;
 import com.dinvale.modelpool.gateway.coordination.GatewayCoordination;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
+import com.dinvale.modelpool.gateway.frontend.Warmup;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -59,7 +60,10 @@ public final class GatewayNode implements RunningNode {
                         backend::isReady,
                         registry -> meters.forEach(binder -> binder.bindTo(registry))));
         meters.add(frontend);
-        loop.execute(backend::markWarmedUp);
+        Thread.ofPlatform().name("warm-up-client").daemon().start(() -> {
+            Warmup.runWarmup(node.security(), settings.routing(), settings.warmupLimit());
+            loop.execute(backend::markWarmedUp);
+        });
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param controllers link addresses
  * @param drainTimeout the longest wait for admitted requests after SIGTERM
+ * @param warmupLimit the longest time spent on compiling the request path before the gateway is ready
  */
 public record GatewaySettings(
         int grpcPort,
@@ -17,4 +18,5 @@ public record GatewaySettings(
         List<Address> controllers,
         boolean allowAnonymous,
         RoutingOptions routing,
-        Duration drainTimeout) {}
+        Duration drainTimeout,
+        Duration warmupLimit) {}

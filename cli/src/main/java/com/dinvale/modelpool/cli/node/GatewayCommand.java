@@ -55,6 +55,12 @@ public final class GatewayCommand extends NodeCommand {
             description = "After SIGTERM, the longest wait for admitted requests (default: 30s).")
     Duration drainTimeout = Duration.ofSeconds(30);
 
+    @Option(
+            names = "--warm-up-limit",
+            paramLabel = "DURATION",
+            description = "Longest time spent on compiling the request path before the gateway is ready (default: 3s).")
+    Duration warmupLimit = Duration.ofSeconds(3);
+
     public GatewayCommand() {
         super(NodeRole.GATEWAY);
     }
@@ -69,6 +75,7 @@ public final class GatewayCommand extends NodeCommand {
                         controllers,
                         allowAnonymous,
                         new RoutingOptions(settings.id(), dispatch, hedging),
-                        drainTimeout));
+                        drainTimeout,
+                        warmupLimit));
     }
 }

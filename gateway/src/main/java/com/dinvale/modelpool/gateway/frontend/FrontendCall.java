@@ -220,7 +220,9 @@ abstract class FrontendCall implements InferenceCall {
             modelName = codec.getModelName();
             releaseReservation();
         }
-        if (checkAccess(modelName) && reserveOrRefuse(buffer.capacity())) {
+        if (state.isStarting()) {
+            refuse(state.createFailure(Reason.POLICY_STALE, modelName, "this gateway is not ready yet; try another"));
+        } else if (checkAccess(modelName) && reserveOrRefuse(buffer.capacity())) {
             handle = state.backend.startCall(this);
         }
     }

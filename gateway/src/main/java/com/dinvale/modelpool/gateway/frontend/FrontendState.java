@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.gateway.InferenceBackend;
@@ -42,6 +43,8 @@ final class FrontendState {
     final Set<ClientConnection> connections = new HashSet<>();
     private final Map<String, ModelAccount> accounts = new HashMap<>();
 
+    private boolean started;
+
     boolean draining;
     int openCallCount;
     int openStreamCount;
@@ -56,6 +59,12 @@ final class FrontendState {
         clientKeys = new ClientKeys(backend, keysRequired);
         codecThreads = new CodecThreads(loop);
         readScheduler = new ReadScheduler(loop);
+    }
+
+    /** Whether the gateway has never been ready. Until it is, a call would be slow, or miss replicas that exist. */
+    boolean isStarting() {
+        started = started || draining || backend.isReady();
+        return !started;
     }
 
     /** Names that the policy does not have share one account. */
@@ -74,7 +83,9 @@ final class FrontendState {
                 reason,
                 reason + ": " + (modelName.isEmpty() ? "" : "model '" + modelName + "': ") + detail,
                 model == null ? "" : model.getFallback(),
-                reason == Reason.NO_CAPACITY ? ThreadLocalRandom.current().nextInt(50, 150) : 0);
+                reason.getOutcome() == Outcome.OVERLOAD
+                        ? ThreadLocalRandom.current().nextInt(50, 150)
+                        : 0);
     }
 
     static long getTransferTimeoutNanos(boolean shortage) {

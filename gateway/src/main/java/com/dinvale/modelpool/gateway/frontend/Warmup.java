@@ -1,0 +1,122 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.TrustedAuthorities;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.backend.RoutingBackend;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import javax.net.SocketFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles the request path before the gateway is ready. A temporary front end, router and set of links, on a
+ * loop of their own, serve loopback traffic that never reaches the pool (journal/gateway-warm-up.md).
+ */
+public final class Warmup {
+    static final Address LOOPBACK = new Address("127.0.0.1", 0);
+    private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
+    /** Each batch has one REST request, so this is above the 5,000 calls after which HotSpot's C2 compiles a method. */
+    private static final int BATCH_COUNT = 12_000;
+
+    /** New connections take paths that compiled code must not treat as impossible. */
+    private static final int BATCHES_PER_CONNECTION = 1000;
+
+    private static final int LARGE_ELEMENT_BYTES = 100 << 10;
+    private static final List<String> MODELS =
+            List.of(WarmupPool.CRITICAL_MODEL, WarmupPool.SHARED_MODEL, WarmupPool.REFUSED_MODEL);
+
+    private final List<byte[]> grpcMessages = new ArrayList<>();
+    private final List<byte[]> restRequests = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom();
+    private final long endNanos;
+    private int batchCount;
+    private int resultCount;
+
+    private Warmup(Duration timeLimit) {
+        endNanos = System.nanoTime() + timeLimit.toNanos();
+        for (String model : MODELS) {
+            for (int variant = 0; variant < 4; variant++) {
+                int elementBytes = variant < 2 ? 2048 : 60;
+                grpcMessages.add(WarmupClient.createGrpcMessage(model, elementBytes, variant % 2 == 0));
+                restRequests.add(WarmupClient.createRestRequest(model, elementBytes, variant % 2 == 0));
+            }
+        }
+    }
+
+    /** Blocks for about {@code timeLimit} at most, and returns the number of results. A failure is only logged. */
+    public static int runWarmup(Security security, RoutingOptions options, Duration timeLimit) {
+        if (!timeLimit.isPositive()) {
+            return 0;
+        }
+        long startNanos = System.nanoTime();
+        Warmup warmup = new Warmup(timeLimit);
+        try (NodeLoop loop = new NodeLoop("warm-up")) {
+            RoutingBackend<WarmupPool> backend =
+                    loop.callAndWait(() -> startBackend(new Transport(loop, Security.LOOPBACK), options));
+            try (Frontend frontend = Frontend.start(
+                    new Transport(loop, security),
+                    backend,
+                    new Frontend.Settings(LOOPBACK, LOOPBACK, true),
+                    new NodeEndpoints(security, () -> true, registry -> {}))) {
+                warmup.sendTraffic(createSocketFactory(security), frontend);
+            } finally {
+                loop.execute(backend::close);
+            }
+        } catch (IOException | Http2Exception | RuntimeException e) {
+            LOG.warn("the warm-up ended early, so the first requests may be slow", e);
+        }
+        LOG.info(
+                "warmed up with {} results in {} ms", warmup.resultCount, (System.nanoTime() - startNanos) / 1_000_000);
+        return warmup.resultCount;
+    }
+
+    private static RoutingBackend<WarmupPool> startBackend(Transport transport, RoutingOptions options) {
+        RoutingBackend<WarmupPool> backend =
+                new RoutingBackend<>(transport, options, listener -> new WarmupPool(transport, listener));
+        backend.getCoordination().announce();
+        backend.markWarmedUp();
+        return backend;
+    }
+
+    private static SocketFactory createSocketFactory(Security security) {
+        TlsCredentials credentials = security.getCredentials();
+        return credentials == null
+                ? SocketFactory.getDefault()
+                : TrustedAuthorities.createClientContext(
+                                credentials.getDirectory().resolve(TlsCredentials.AUTHORITY_FILE))
+                        .getSocketFactory();
+    }
+
+    private boolean isFinished() {
+        return batchCount >= BATCH_COUNT || System.nanoTime() - endNanos > 0;
+    }
+
+    private void sendTraffic(SocketFactory sockets, Frontend frontend) throws IOException, Http2Exception {
+        byte[] largeMessage = WarmupClient.createGrpcMessage(WarmupPool.SHARED_MODEL, LARGE_ELEMENT_BYTES, false);
+        while (!isFinished()) {
+            try (WarmupClient client = new WarmupClient(sockets, frontend)) {
+                do {
+                    for (int count = 1 + random.nextInt(4); count > 0; count--) {
+                        client.addGrpcCall(grpcMessages.get(random.nextInt(grpcMessages.size())));
+                    }
+                    if (batchCount % 100 == 0) {
+                        client.addGrpcCall(largeMessage);
+                        client.addCancelledCall(grpcMessages.getFirst());
+                    }
+                    resultCount += client.exchangeBatch(restRequests.get(random.nextInt(restRequests.size())));
+                } while (++batchCount % BATCHES_PER_CONNECTION != 0 && !isFinished());
+            }
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import com.dinvale.modelpool.transport.Security;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WarmupTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void getsResultsThroughTheRouterAndItsLinks(boolean tls, @TempDir Path directory) {
+        new CertificateAuthority(directory.resolve("authority"))
+                .issueCertificate(
+                        NodeRole.GATEWAY, List.of("gateway.invalid"), Duration.ofDays(1), directory.resolve("gateway"));
+        Security security = tls ? new Security(directory.resolve("gateway"), false) : Security.LOOPBACK;
+        // About 28,000 of the requests are for models that serve.
+        assertThat(Warmup.runWarmup(security, RoutingOptions.createDefault("gateway"), Duration.ofMinutes(2)))
+                .isGreaterThan(20_000);
+    }
+}
