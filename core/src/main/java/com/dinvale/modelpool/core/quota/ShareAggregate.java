@@ -142,12 +142,14 @@ final class ShareAggregate {
                 : bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(nowNanos)), nowNanos);
         setEscrow(account, closing ? account.escrowCount : heldCount + grantedCount, nowNanos);
         account.escrowExpiryNanos = nowNanos + QuotaTiming.ESCROW_NANOS;
-        int demandCount = request.getWaitingCount() + (isOverloaded() ? request.getPrefetchCount() : 0);
+
         boolean inDebt = bucket.getTokens(nowNanos) < 0;
         recordDemand(
                 account,
                 grantedCount + (inDebt ? 0 : request.getDebtCount()),
-                Math.max(0, demandCount - grantedCount) + (inDebt ? request.getDebtCount() : 0),
+                Math.max(0, request.getWaitingCount() - grantedCount)
+                        + request.getRefusedCount()
+                        + (inDebt ? request.getDebtCount() : 0),
                 nowNanos);
         model.sendReply(
                 peer,
@@ -187,6 +189,7 @@ final class ShareAggregate {
         long index = nowNanos / OVERLOAD_WINDOW_NANOS;
         if (index != windowIndex) {
             boolean overloaded = index == windowIndex + 1
+                    && bucket.getTokens(nowNanos) < 1 + bucket.getCapacity() / 2
                     && windowRefusalCount >= Math.max(MIN_OVERLOAD_REFUSALS, windowGrantCount / 2);
             overloadedWindowCount = overloaded ? Math.min(SUSTAINED_WINDOW_COUNT, overloadedWindowCount + 1) : 0;
             requesterCount = Math.max(1, windowRequesterCount);

@@ -43,6 +43,7 @@ final class TokenBorrower {
     private boolean unsettled;
 
     private int debtCount;
+    private int refusedCount;
     private long emptyUntilNanos;
     private long overloadedUntilNanos;
     private long nextHintNanos;
@@ -99,6 +100,7 @@ final class TokenBorrower {
                 manager.countWaitedRequest();
             }
         }
+        refusedCount += refused && refusedCount < MAX_WAITERS ? 1 : 0;
         scheduleRequest(nowNanos);
         if (granted) {
             model.grantToken(callback, nowNanos);
@@ -125,7 +127,7 @@ final class TokenBorrower {
             return 0;
         }
         if (nowNanos < overloadedUntilNanos) {
-            return Math.max(0, attemptsSinceRequest - tokenCount);
+            return Math.max(0, Math.max(attemptsSinceRequest, previousWindowAttemptCount) - tokenCount);
         }
         // One burst says nothing about the next 10 ms, so the demand must show in two consecutive windows.
         boolean steady = previousWindowAttemptCount >= MIN_PREFETCH_COUNT && !model.isCritical();
@@ -196,7 +198,9 @@ final class TokenBorrower {
                     .setWaitingCount(requestedWaiterCount)
                     .setPrefetchCount(prefetchCount)
                     .setHeldCount(tokenCount)
-                    .setDebtCount(debtCount);
+                    .setDebtCount(debtCount)
+                    .setRefusedCount(refusedCount);
+            refusedCount = 0;
             debtCount = 0;
             attemptsSinceRequest = 0;
         }

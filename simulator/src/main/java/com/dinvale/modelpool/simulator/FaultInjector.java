@@ -1,0 +1,158 @@
+package com.dinvale.modelpool.simulator;
+
+import java.util.*;
+
+/** Injects random faults, each of which ends after a random time, or when {@link #endFaults} is called. */
+final class FaultInjector {
+    private static final List<Long> MAX_DURATIONS_NANOS =
+            List.of(50 * World.MILLISECOND, World.SECOND, 3 * World.SECOND, 8 * World.SECOND, 14 * World.SECOND);
+
+    /** Direction 0 blocks what the first side sends, and 1 what it receives. */
+    private static final int BOTH_DIRECTIONS = 2;
+
+    private final World world;
+    private final Set<Runnable> repairs = new LinkedHashSet<>();
+    long faultCount;
+
+    FaultInjector(World world) {
+        this.world = world;
+    }
+
+    void injectRandomFault() {
+        faultCount++;
+        Node node = world.drawChance(0.55) ? world.selectRandom(world.gateways) : world.selectRandom(world.nodes);
+        Leader leader = world.log.getLeader();
+        switch (world.random.nextInt(12)) {
+            case 0, 1, 2 -> killNode(node);
+            case 3, 4 -> pauseNode(node);
+            case 5 -> partitionNodes(List.of(node), world.nodes);
+            case 6 -> partitionNodes(List.of(node), world.drawChance(0.5) ? world.controllers : world.gateways);
+            case 7 ->
+                partitionNodes(
+                        world.gateways.stream()
+                                .filter(_ -> world.drawChance(0.5))
+                                .toList(),
+                        world.drawChance(0.5) ? world.nodes : world.controllers);
+            case 8 ->
+                partitionNodes(
+                        world.nodes.stream().filter(_ -> world.drawChance(0.4)).toList(), world.nodes);
+            case 9 -> injectNodeFault(leader == null ? node : leader.process.node);
+            case 10 -> {
+                world.controllers.forEach(Node::killProcess);
+                scheduleRepair(() -> world.controllers.forEach(Node::startProcess));
+            }
+            default -> retireGateway(world.selectRandom(world.gateways));
+        }
+    }
+
+    /** Kills, pauses or isolates {@code node}. */
+    void injectNodeFault(Node node) {
+        switch (world.random.nextInt(3)) {
+            case 0 -> killNode(node);
+            case 1 -> pauseNode(node);
+            default -> partitionNodes(List.of(node), world.nodes);
+        }
+    }
+
+    /**
+     * The worst case for a restart, which random faults rarely produce: half of the gateways miss a revocation, and then
+     * one that confirmed it restarts and reaches only them.
+     */
+    void injectStaleRestart(Operator operator) {
+        faultCount++;
+        List<GatewayNode> stale = world.gateways.subList(0, world.gateways.size() / 2);
+        GatewayNode restarted = world.gateways.getLast();
+        List<Node> rest = world.nodes.stream()
+                .filter(node -> !stale.contains(node) && !node.equals(restarted))
+                .toList();
+        changeBlocks(stale, rest, BOTH_DIRECTIONS, 1);
+        changeBlocks(stale, List.of(restarted), BOTH_DIRECTIONS, 1);
+        world.traceEvent(() -> "blocked the first " + stale.size() + " gateways");
+        operator.revokeDigests(Operator.OTHER_MODELS.getLast(), _ -> {});
+        scheduleRepair(8 * World.SECOND, () -> changeBlocks(stale, rest, BOTH_DIRECTIONS, -1));
+        scheduleRepair(world.random.nextLong(6 * World.SECOND), () -> {
+            restarted.killProcess();
+            world.traceEvent(() -> "blocked " + restarted.id + " from all but the first " + stale.size() + " gateways");
+            changeBlocks(stale, List.of(restarted), BOTH_DIRECTIONS, -1);
+            changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, 1);
+            restarted.startProcess();
+            scheduleRepair(4 * World.SECOND, () -> changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, -1));
+        });
+    }
+
+    private void killNode(Node node) {
+        node.killProcess();
+        if (node instanceof WorkerNode worker && world.drawChance(0.5)) {
+            worker.wipeDisk();
+        }
+        scheduleRepair(node::startProcess);
+    }
+
+    private void pauseNode(Node node) {
+        node.setPaused(true);
+        scheduleRepair(() -> node.setPaused(false));
+    }
+
+    /** Drains a gateway and kills it. If it stays down, an operator forces its removal. */
+    private void retireGateway(GatewayNode gateway) {
+        world.traceEvent(() -> gateway.id + " drains");
+        gateway.startDrain();
+        scheduleRepair(() -> {
+            killNode(gateway);
+            world.time.schedule(4500 * World.MILLISECOND, () -> {
+                Leader leader = world.log.getLeader();
+                if (leader != null && leader.process.node.isRunning() && gateway.getProcess() == null) {
+                    leader.forceRemoval(gateway.id);
+                }
+            });
+        });
+    }
+
+    /** Blocks the messages between {@code side} and the rest of {@code others}, in one direction or both. */
+    private void partitionNodes(List<? extends Node> side, List<? extends Node> others) {
+        int direction = world.random.nextInt(4);
+        List<? extends Node> rest =
+                others.stream().filter(node -> !side.contains(node)).toList();
+        String description = side.stream().map(node -> node.id).toList()
+                + (direction == 0 ? " -> " : direction == 1 ? " <- " : " <-> ")
+                + rest.stream().map(node -> node.id).toList();
+        world.traceEvent(() -> "blocked " + description);
+        changeBlocks(side, rest, direction, 1);
+        scheduleRepair(() -> {
+            world.traceEvent(() -> "healed " + description);
+            changeBlocks(side, rest, direction, -1);
+        });
+    }
+
+    private void changeBlocks(List<? extends Node> side, List<? extends Node> rest, int direction, int change) {
+        for (Node first : side) {
+            for (Node second : rest) {
+                world.network.changeBlock(first, second, direction == 1 ? 0 : change);
+                world.network.changeBlock(second, first, direction == 0 ? 0 : change);
+            }
+        }
+    }
+
+    private void scheduleRepair(Runnable repair) {
+        scheduleRepair(world.random.nextLong(world.selectRandom(MAX_DURATIONS_NANOS)), repair);
+    }
+
+    private void scheduleRepair(long delayNanos, Runnable repair) {
+        repairs.add(repair);
+        world.time.schedule(delayNanos, () -> runRepair(repair));
+    }
+
+    private void runRepair(Runnable repair) {
+        if (repairs.remove(repair)) {
+            repair.run();
+        }
+    }
+
+    void endFaults() {
+        while (!repairs.isEmpty()) {
+            runRepair(repairs.iterator().next());
+        }
+        world.network.lossChance = 0;
+        world.network.stallChance = 0;
+    }
+}

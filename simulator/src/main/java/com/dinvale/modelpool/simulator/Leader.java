@@ -1,0 +1,276 @@
+package com.dinvale.modelpool.simulator;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.lease.LeaseAuthority;
+import com.dinvale.modelpool.core.lease.PolicyLog;
+import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.*;
+import java.util.function.*;
+import org.jspecify.annotations.Nullable;
+
+/** One term of one controller: the production lease authority and planner, on the modelled log. */
+final class Leader implements PolicyLog {
+    private static final long HEARTBEAT_NANOS = 500 * World.MILLISECOND;
+
+    final NodeProcess process;
+    private final World world;
+    private final long term;
+    private final Map<String, ControlLink.Session> sessions = new LinkedHashMap<>();
+    private final WorkerDirectory.Builder directory = WorkerDirectory.newBuilder();
+    private final Queue<Runnable> writes = new ArrayDeque<>();
+    private final List<Scheduler.Timer> timers = new ArrayList<>();
+    private final PinnedReplicaChecker pinnedChecker = new PinnedReplicaChecker();
+    private final LeaseAuthority authority;
+    private final Planner planner;
+    private ReplicatedState state;
+    private boolean closed;
+
+    Leader(NodeProcess process, long term) {
+        this.process = process;
+        this.term = term;
+        world = process.node.world;
+        state = world.log.getState();
+        authority = new LeaseAuthority(
+                this, world.bug == PlantedBug.SKIPPED_LEASE_WAIT ? createFastClock() : process, this::sendLeaseReply);
+        planner = new Planner(process, term, _ -> Set.of(), this::sendAssignment);
+        planner.applyPolicy(state.policy());
+        if (!world.workers.isEmpty()) {
+            timers.add(process.scheduleRepeating(Planner.ROUND_NANOS, planner::planRound));
+        }
+        timers.add(process.scheduleRepeating(
+                HEARTBEAT_NANOS, () -> broadcastMessage(ControllerMessage.getDefaultInstance())));
+    }
+
+    private Scheduler createFastClock() {
+        return new Scheduler() {
+            @Override
+            public long getNanos() {
+                return 10 * process.getNanos();
+            }
+
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                return process.schedule(delayNanos, task);
+            }
+        };
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        authority.close();
+        timers.forEach(Scheduler.Timer::cancel);
+    }
+
+    /** Commits an operator's change, and passes its revision to {@code onAcknowledged} when the API would answer 200. */
+    void applyChange(String summary, UnaryOperator<Policy> change, LongConsumer onAcknowledged) {
+        updatePolicy(summary, change, committed -> {
+            long revision = state.policy().getRevision();
+            if (committed) {
+                authority.awaitAcknowledgement(revision, () -> onAcknowledged.accept(revision));
+            }
+        });
+    }
+
+    /** Forces the removal of {@code gatewayId} if the API would allow it. */
+    void forceRemoval(String gatewayId) {
+        if (authority.listGateways().stream()
+                .anyMatch(gateway -> gateway.member().getId().equals(gatewayId) && gateway.isRemovable())) {
+            updatePolicy(
+                    "forced the removal of " + gatewayId,
+                    policy -> LeaseAuthority.forceRemoval(policy, gatewayId),
+                    _ -> {});
+        }
+    }
+
+    void openSession(ControlLink.Session session) {
+        if (closed) {
+            return;
+        }
+        String id = session.node.id;
+        ControlLink.Session replaced = sessions.get(id);
+        if (replaced != null) {
+            closeSession(replaced);
+        }
+        sessions.put(id, session);
+        if (session.helloRevision < state.policy().getRevision()) {
+            session.sendToNode(ControllerMessage.newBuilder()
+                    .setPolicyUpdate(state.policy().createUpdate(PolicySnapshot.NONE))
+                    .build());
+        }
+        if (session.node instanceof WorkerNode) {
+            planner.onWorkerConnected(id, WorkerNode.SPEC);
+            WorkerAddress address = WorkerAddress.newBuilder()
+                    .setWorkerId(id)
+                    .setLinkAddress(id)
+                    .build();
+            if (!directory.getAddedList().contains(address)) {
+                directory.addAdded(address);
+                broadcastMessage(ControllerMessage.newBuilder()
+                        .setWorkerDirectory(WorkerDirectory.newBuilder().addAdded(address))
+                        .build());
+            }
+        } else {
+            session.sendToNode(
+                    ControllerMessage.newBuilder().setWorkerDirectory(directory).build());
+        }
+    }
+
+    void closeSession(ControlLink.Session session) {
+        if (!closed && sessions.remove(session.node.id, session)) {
+            planner.onWorkerDisconnected(session.node.id);
+        }
+    }
+
+    void onMessage(ControlLink.Session session, NodeMessage message) {
+        String id = session.node.id;
+        if (closed || !session.equals(sessions.get(id))) {
+            return;
+        }
+        if (message.hasLease()) {
+            authority.onReport(id, message.getLease());
+        } else if (message.hasDemandReport()) {
+            planner.onDemandReport(id, message.getDemandReport());
+        } else {
+            if (message.hasWorkerReport()) {
+                pinnedChecker.recordReport(id, message.getWorkerReport(), term);
+            }
+            planner.onWorkerMessage(id, message);
+        }
+    }
+
+    private void sendLeaseReply(String gatewayId, LeaseReplyMessage reply) {
+        sendMessage(
+                gatewayId,
+                ControllerMessage.newBuilder()
+                        .setLease(
+                                world.bug == PlantedBug.EARLY_SHARE_RAISE
+                                        ? reply.toBuilder()
+                                                .setFencedRevision(Long.MAX_VALUE)
+                                                .build()
+                                        : reply));
+    }
+
+    private void sendAssignment(String workerId, Assignment planned) {
+        Assignment assignment = world.bug == PlantedBug.EVICTED_PINNED_REPLICA
+                ? pinnedChecker.addPinnedEviction(workerId, planned)
+                : planned;
+        world.traceEvent(() -> "term " + term + " assigns " + workerId + " "
+                + assignment.getReplicasList().stream()
+                        .map(replica -> replica.getDigest() + " " + replica.getReplicaClass())
+                        .toList()
+                + ", evicts "
+                + assignment.getEvictionsList().stream()
+                        .map(eviction -> eviction.getDigest() + " " + eviction.getCause())
+                        .toList());
+        pinnedChecker.checkAssignment(workerId, assignment, state.policy());
+        sendMessage(workerId, ControllerMessage.newBuilder().setAssignment(assignment));
+    }
+
+    private void sendMessage(String nodeId, ControllerMessage.Builder message) {
+        ControlLink.Session session = sessions.get(nodeId);
+        if (session != null) {
+            session.sendToNode(message.build());
+        }
+    }
+
+    private void broadcastMessage(ControllerMessage message) {
+        sessions.values().forEach(session -> session.sendToNode(message));
+    }
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public Policy getPolicy() {
+        return state.policy().getPolicy();
+    }
+
+    @Override
+    public long getLastRevokingRevision() {
+        return state.message().getLastRevokingRevision();
+    }
+
+    @Override
+    public long getFencedRevision() {
+        return state.message().getFencedRevision();
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Boolean> callback) {
+        submitCommand(null, callback);
+    }
+
+    @Override
+    public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
+        queueWrite(
+                () -> {
+                    Policy changed = change.apply(getPolicy());
+                    return changed.equals(getPolicy())
+                            ? null
+                            : StateCommand.newBuilder()
+                                    .setPolicyUpdate(new PolicySnapshot(changed.toBuilder()
+                                                    .setRevision(changed.getRevision() + 1)
+                                                    .build())
+                                            .createUpdate(state.policy()))
+                                    .setHistory(HistoryEntry.newBuilder().setSummary(summary))
+                                    .build();
+                },
+                callback);
+    }
+
+    @Override
+    public void commitFencedRevision(long revision, Consumer<Boolean> callback) {
+        queueWrite(() -> StateCommand.newBuilder().setFencedRevision(revision).build(), callback);
+    }
+
+    private void queueWrite(Supplier<@Nullable StateCommand> decision, Consumer<Boolean> callback) {
+        writes.add(() -> submitCommand(decision.get(), succeeded -> {
+            callback.accept(succeeded);
+            writes.remove();
+            if (!writes.isEmpty()) {
+                writes.element().run();
+            }
+        }));
+        if (writes.size() == 1) {
+            writes.element().run();
+        }
+    }
+
+    private void submitCommand(@Nullable StateCommand command, Consumer<Boolean> callback) {
+        if (closed) {
+            return;
+        }
+        world.log.submitCommand(this, command, committed -> {
+            if (committed == null) {
+                close();
+            } else if (!closed) {
+                adoptState(committed);
+            }
+            callback.accept(!closed);
+        });
+    }
+
+    private void adoptState(ReplicatedState committed) {
+        PolicySnapshot previous = state.policy();
+        if (committed.policy().getRevision() >= previous.getRevision()
+                && committed.message().getFencedRevision() >= getFencedRevision()) {
+            state = committed;
+        }
+        if (state.policy().getRevision() != previous.getRevision()) {
+            broadcastMessage(ControllerMessage.newBuilder()
+                    .setPolicyUpdate(state.policy().createUpdate(previous))
+                    .build());
+            authority.onPolicy();
+            planner.applyPolicy(state.policy());
+        }
+    }
+}

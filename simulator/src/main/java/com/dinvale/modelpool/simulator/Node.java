@@ -1,0 +1,57 @@
+package com.dinvale.modelpool.simulator;
+
+import org.jspecify.annotations.Nullable;
+
+/** A machine, on which one process at a time runs. */
+abstract class Node {
+    final World world;
+    final String id;
+    final int index;
+    private @Nullable NodeProcess process;
+
+    Node(World world, String id) {
+        this.world = world;
+        this.id = id;
+        index = world.nodes.size();
+        world.nodes.add(this);
+    }
+
+    /** Creates the state of a new process. */
+    abstract void onStarted(NodeProcess started);
+
+    /** Drops the state of the process. */
+    abstract void onKilled();
+
+    final @Nullable NodeProcess getProcess() {
+        return process;
+    }
+
+    final boolean isRunning() {
+        return process != null && !process.isPaused();
+    }
+
+    final void startProcess() {
+        if (process == null) {
+            world.traceEvent(() -> id + " starts");
+            NodeProcess started = new NodeProcess(this);
+            process = started;
+            onStarted(started);
+        }
+    }
+
+    final void killProcess() {
+        if (process != null) {
+            world.traceEvent(() -> id + " is killed");
+            process.kill();
+            process = null;
+            onKilled();
+        }
+    }
+
+    final void setPaused(boolean paused) {
+        if (process != null && process.isPaused() != paused) {
+            world.traceEvent(() -> id + (paused ? " pauses" : " resumes"));
+            process.setPaused(paused);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package com.dinvale.modelpool.simulator;
+
+import com.dinvale.modelpool.api.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** One life of a node: an event loop with a clock of its own origin and rate, which keeps running during a pause. */
+final class NodeProcess implements Scheduler {
+    final Node node;
+    private final World world;
+    private final long originNanos;
+    private final double clockRate;
+    private final Queue<Runnable> dueTimers = new ArrayDeque<>();
+    private final Queue<Runnable> receivedMessages = new ArrayDeque<>();
+    private boolean paused;
+    private boolean killed;
+    private int pauseCount;
+
+    NodeProcess(Node node) {
+        this.node = node;
+        world = node.world;
+        originNanos = world.random.nextLong(-1_000_000 * World.SECOND, 1_000_000 * World.SECOND);
+        clockRate = 1 + world.maxDrift * world.random.nextInt(-1, 2);
+    }
+
+    @Override
+    public long getNanos() {
+        return originNanos + (long) (world.getNanos() * clockRate);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        Task timer = new Task(task);
+        world.time.schedule(delayNanos <= 0 ? 0 : (long) (delayNanos / clockRate) + 2, () -> {
+            if (!timer.cancelled) {
+                runOrQueue(dueTimers, timer);
+            }
+        });
+        return timer;
+    }
+
+    void deliverMessage(Runnable handler) {
+        runOrQueue(receivedMessages, handler);
+    }
+
+    private void runOrQueue(Queue<Runnable> queue, Runnable event) {
+        if (paused && !killed) {
+            queue.add(event);
+        } else if (!killed) {
+            world.runEvent(node, event);
+        }
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    boolean isKilled() {
+        return killed;
+    }
+
+    int getPauseCount() {
+        return pauseCount;
+    }
+
+    void kill() {
+        killed = true;
+    }
+
+    /** A process that resumes runs its overdue timers and its received messages in a random interleaving. */
+    void setPaused(boolean value) {
+        paused = value;
+        pauseCount += value ? 1 : 0;
+        double timerChance = world.random.nextInt(3) / 2.0;
+        while (!paused && !killed && dueTimers.size() + receivedMessages.size() > 0) {
+            boolean timerFirst = receivedMessages.isEmpty() || (!dueTimers.isEmpty() && world.drawChance(timerChance));
+            world.runEvent(node, (timerFirst ? dueTimers : receivedMessages).remove());
+        }
+    }
+
+    private static final class Task implements Timer, Runnable {
+        private final Runnable action;
+        private boolean cancelled;
+
+        Task(Runnable action) {
+            this.action = action;
+        }
+
+        @Override
+        public void run() {
+            if (!cancelled) {
+                action.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+        }
+    }
+}

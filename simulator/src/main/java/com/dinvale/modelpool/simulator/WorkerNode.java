@@ -1,0 +1,179 @@
+package com.dinvale.modelpool.simulator;
+
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.residency.ReplicaHost;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.core.slots.Payloads;
+import java.util.*;
+import org.jspecify.annotations.Nullable;
+
+/** A worker: the production {@link WorkerCore} over modelled model processes. A result is the digest and the input. */
+final class WorkerNode extends Node {
+    static final long MODEL_BYTES = 1 << 20;
+    static final long SERVICE_NANOS = 30 * World.MILLISECOND;
+    static final WorkerSpec SPEC = WorkerSpec.newBuilder()
+            .setSlotCount(2)
+            .setMemoryBytes(2 * MODEL_BYTES)
+            .setMaxModels(2)
+            .build();
+
+    private final Set<String> cachedDigests = new HashSet<>();
+    private @Nullable Life life;
+
+    WorkerNode(World world, String id) {
+        super(world, id);
+    }
+
+    @Nullable
+    WorkerCore<String> getCore() {
+        return life == null ? null : life.core;
+    }
+
+    void wipeDisk() {
+        cachedDigests.clear();
+    }
+
+    @Override
+    void onStarted(NodeProcess started) {
+        life = new Life(started);
+    }
+
+    @Override
+    void onKilled() {
+        life = null;
+    }
+
+    private final class Life implements ReplicaHost<String>, Payloads<String>, ControlLink.Listener {
+        private final NodeProcess process;
+        private final ControlLink link;
+        private final WorkerCore<String> core;
+        private final Set<ModelProcess> modelProcesses = new LinkedHashSet<>();
+        private final @Nullable ModelProcess[] slotUsers = new ModelProcess[SPEC.getSlotCount()];
+
+        Life(NodeProcess process) {
+            this.process = process;
+            link = new ControlLink(process, this);
+            core = new WorkerCore<>(
+                    id,
+                    SPEC,
+                    process,
+                    this,
+                    this,
+                    report -> link.sendMessage(NodeMessage.newBuilder().setWorkerReport(report)));
+        }
+
+        @Override
+        public long getPolicyRevision() {
+            return core.getPolicy().getRevision();
+        }
+
+        @Override
+        public void onWelcome() {
+            core.onLeaderWelcome();
+        }
+
+        @Override
+        public void onLeaderMessage(ControllerMessage message) {
+            if (message.hasPolicyUpdate()) {
+                core.applyPolicyUpdate(message.getPolicyUpdate());
+            } else if (message.hasAssignment()) {
+                core.applyAssignment(message.getAssignment());
+            }
+        }
+
+        @Override
+        public int getByteCount(String payload) {
+            return payload.length();
+        }
+
+        @Override
+        public void release(String payload) {}
+
+        @Override
+        public Instance<String> createInstance(
+                ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
+            return new ModelProcess(model.getName(), artifact.getDigest(), events);
+        }
+
+        private final class ModelProcess implements Instance<String> {
+            private final String model;
+            private final String digest;
+            private final Events events;
+            private BitSet exclusiveSlots = new BitSet();
+            private boolean stopped;
+
+            ModelProcess(String model, String digest, Events events) {
+                this.model = model;
+                this.digest = digest;
+                this.events = events;
+            }
+
+            @Override
+            public void startProcess() {
+                modelProcesses.add(this);
+                if (modelProcesses.size() * MODEL_BYTES > SPEC.getMemoryBytes()) {
+                    throw new ViolationException(
+                            "P6", id + " runs " + modelProcesses.size() + " model processes, which exceed its memory");
+                }
+                runUnlessStopped(
+                        cachedDigests.contains(digest) ? 0 : world.random.nextLong(400 * World.MILLISECOND), () -> {
+                            cachedDigests.add(digest);
+                            events.onLoading();
+                            runUnlessStopped(
+                                    300 * World.MILLISECOND,
+                                    () -> events.onReady(ModelSignature.getDefaultInstance(), SERVICE_NANOS));
+                        });
+            }
+
+            @Override
+            public void stopProcess() {
+                stopped = true;
+                process.schedule(world.random.nextLong(50 * World.MILLISECOND), () -> {
+                    modelProcesses.remove(this);
+                    events.onExited();
+                });
+            }
+
+            @Override
+            public void execute(int slotIndex, String input, Completion<String> completion) {
+                if (core.getPolicy().findApproval(model, digest) == null) {
+                    throw new ViolationException(
+                            "P5", id + " executes " + digest + ", which its policy does not approve");
+                }
+                ModelProcess user = slotUsers[slotIndex];
+                boolean reserved = modelProcesses.stream()
+                        .anyMatch(other ->
+                                !other.stopped && !other.model.equals(model) && other.exclusiveSlots.get(slotIndex));
+                if (reserved || (user != null && !user.stopped)) {
+                    throw new ViolationException(
+                            "P6",
+                            id + " executes " + model + " on slot " + slotIndex + ", which is "
+                                    + (reserved ? "reserved" : "busy"));
+                }
+                slotUsers[slotIndex] = this;
+                runUnlessStopped(SERVICE_NANOS, () -> {
+                    slotUsers[slotIndex] = null;
+                    completion.complete(Completed.Status.OK, "", digest + " " + input);
+                });
+            }
+
+            @Override
+            public void probe(Runnable onReply) {
+                runUnlessStopped(100_000, onReply);
+            }
+
+            @Override
+            public void setExclusiveSlots(BitSet slotIndexes) {
+                exclusiveSlots = (BitSet) slotIndexes.clone();
+            }
+
+            private void runUnlessStopped(long delayNanos, Runnable task) {
+                process.schedule(delayNanos, () -> {
+                    if (!stopped) {
+                        task.run();
+                    }
+                });
+            }
+        }
+    }
+}
