@@ -24,9 +24,16 @@ final class Attempt<P> {
     /** Whether the call no longer counts on this attempt. It may still deliver the result. */
     boolean overdue;
 
+    /** Whether the worker refused it for lack of a slot. */
+    boolean refusedBusy;
+
+    /** The backlog and the time until a free slot that the worker's reply gave; -1 and 0 if it gave none. */
+    int reportedBacklog = -1;
+
+    long reportedFreeInNanos;
+
     private final ModelRoute<P> route;
     private final RoutingContext<P> context;
-    private final DispatchStrategy<P> strategy;
     private Scheduler.@Nullable Timer timer;
 
     Attempt(long id, Call<P> call, Target<P> target, long nowNanos) {
@@ -36,36 +43,54 @@ final class Attempt<P> {
         replica = target.replica();
         route = replica.route;
         context = route.context;
-        strategy = route.strategy;
         sentNanos = nowNanos;
     }
 
     void onSent(int inputBytes) {
         replica.attempts.add(this);
-        strategy.onAttemptSent(this);
+        route.inFlightCount++;
+        route.strategy.onAttemptSent(this);
         route.statistics.recordAttempt(AttemptEvent.SENT);
         long transitNanos = context.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
         if (target.mode() == DispatchMode.QUEUE) {
-            setTimeout(transitNanos + target.waitNanos() + route.getServiceTimeoutNanos(), this::checkProgress);
+            setTimeout(
+                    Math.max(
+                            route.getMinDetectionNanos(),
+                            transitNanos + target.waitNanos() + route.getServiceTimeoutNanos()),
+                    this::checkProgress);
         } else {
             setTimeout(transitNanos, this::onReplyOverdue);
         }
     }
 
-    void onStarted(long nowNanos) {
+    void onStarted(long waitNanos, long nowNanos) {
         context.roundTrip.addSample(nowNanos - sentNanos);
-        if (!overdue && !call.isFinished()) {
-            setTimeout(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), this::onReplyOverdue);
+        route.strategy.onAttemptAccepted(this, waitNanos);
+        if (!call.isFinished()) {
+            // The worker has the attempt, so only the return trip and the variation of the round trip remain.
+            long timeoutNanos =
+                    route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos() - context.roundTrip.getMeanNanos();
+            overdue = overdue && call.hasOtherAttempt();
+            setTimeout(
+                    timeoutNanos + (waitNanos > 0 ? waitNanos + route.serviceTime.getExcessNanos() : 0),
+                    this::onReplyOverdue);
         }
     }
 
     void onRefused(Refused refused, long nowNanos) {
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         Refused.Cause cause = refused.getCause();
+        if (cause == Refused.Cause.BUSY) {
+            refusedBusy = true;
+            reportedBacklog = refused.getBacklog();
+            reportedFreeInNanos = refused.getFreeInNanos();
+            context.roundTrip.addSample(nowNanos - sentNanos);
+        }
         if (cause == Refused.Cause.NOT_READY || cause == Refused.Cause.NOT_APPROVED) {
             // A new replica table or a relayed policy is on its way.
             replica.backoffEndNanos = nowNanos + 25 * MIN_BACKOFF_NANOS;
-        } else if (cause == Refused.Cause.BUSY && target.mode() == DispatchMode.QUEUE) {
+        } else if (refusedBusy
+                && (target.mode() == DispatchMode.QUEUE || reportedFreeInNanos <= target.maxWaitNanos())) {
             replica.backoffEndNanos =
                     nowNanos + Math.max(MIN_BACKOFF_NANOS, route.serviceTime.getMeanNanos() / replica.getSlotCount());
         }
@@ -76,8 +101,11 @@ final class Attempt<P> {
     void onCompleted(Completed completed, P outputs, long nowNanos) {
         boolean failed =
                 completed.getStatus() != Completed.Status.OK && completed.getStatus() != Completed.Status.INVALID_INPUT;
+        reportedBacklog = completed.getBacklog();
+        reportedFreeInNanos = completed.getFreeInNanos();
         if (completed.getStatus() == Completed.Status.OK) {
             route.recordServiceTime(completed.getServiceNanos(), nowNanos);
+            route.responseTime.addSample(nowNanos - sentNanos);
             context.roundTrip.addSample(
                     Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos()));
         }
@@ -139,7 +167,8 @@ final class Attempt<P> {
     private void endAttempt() {
         cancelTimeout();
         replica.attempts.remove(this);
-        strategy.onAttemptEnded(this);
+        route.inFlightCount--;
+        route.strategy.onAttemptEnded(this);
     }
 
     private void setTimeout(long timeoutNanos, Runnable task) {

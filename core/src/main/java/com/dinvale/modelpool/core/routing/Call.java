@@ -84,7 +84,7 @@ public final class Call<P> {
         state = State.ADMITTED;
         route.onCallAdmitted();
         startDeadlineTimer();
-        admissionTarget = target;
+        admissionTarget = target != null && route.admission.isShallow(target) ? target : null;
         caller.onAdmitted(this);
         admissionTarget = null;
     }
@@ -147,7 +147,8 @@ public final class Call<P> {
         long remainingNanos = deadlineNanos - nowNanos;
         if (inputs != null && remainingNanos > 0) {
             // An attempt that starts later than this would almost certainly finish after the deadline.
-            long startByNanos = deadlineNanos - Math.min(route.serviceTime.getMeanNanos() / 2, remainingNanos / 2);
+            long startByNanos =
+                    deadlineNanos - Math.min(route.serviceTime.getMeanNanos() * 3 / 4, remainingNanos * 3 / 4);
             Attempt<P> attempt = target.replica().worker.sendDispatch(this, target, inputs, nowNanos, startByNanos);
             attempts.add(attempt);
             attempt.onSent(inputBytes);
@@ -219,6 +220,16 @@ public final class Call<P> {
         failCall(route.createFallback(reason, detail));
     }
 
+    /** Whether no attempt has been sent yet. */
+    boolean isUndispatched() {
+        return refusalCount == 0 && executionCount == 1;
+    }
+
+    /** Whether an attempt has been hedged: another one is under way, or the call waits to send one. */
+    boolean hasOtherAttempt() {
+        return attempts.size() > 1 || route.isWaiting(this);
+    }
+
     private boolean hasPendingAttempt() {
         for (int index = 0; index < attempts.size(); index++) {
             if (!attempts.get(index).overdue) {
@@ -246,7 +257,7 @@ public final class Call<P> {
     private void dispatchCall() {
         long nowNanos = context.scheduler.getNanos();
         Target<P> target = route.selectTarget(this, nowNanos);
-        if (target != null) {
+        if (target != null && route.admission.isShallow(target)) {
             sendAttempt(target, nowNanos);
         } else {
             route.addWaitingCall(this);

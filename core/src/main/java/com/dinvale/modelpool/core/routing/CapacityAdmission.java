@@ -30,6 +30,7 @@ final class CapacityAdmission<P> {
     private long backedUpSinceNanos;
     private boolean overloaded;
     private long lastRefusalNanos;
+    private long lastArrivalNanos;
     /** After a request waited in vain for a load, others are refused until this time. */
     private long loadStalledUntilNanos;
 
@@ -57,9 +58,9 @@ final class CapacityAdmission<P> {
             return refuse("needs " + formatMillis(serviceNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
+        boolean shallow = target != null && isShallow(target);
         long waitNanos = target != null ? target.waitNanos() : route.estimateGatewayWaitNanos();
-        boolean shallow = target != null ? isShallow(target) : route.getWaitingCount() < MIN_QUEUE_POSITIONS;
-        updateOverload(shallow || (route.loads.isLoading() && target == null), nowNanos);
+        updateOverload(shallow, nowNanos);
         if (waitNanos > Math.max(0, remainingNanos - serviceNanos) * 3 / 4 || (overloaded && !shallow)) {
             lastRefusalNanos = nowNanos;
             return refuse("has " + route.getRoutableCount() + " ready replicas, all busy; the expected wait is "
@@ -94,18 +95,24 @@ final class CapacityAdmission<P> {
     }
 
     private void updateOverload(boolean shallow, long nowNanos) {
-        long intervalNanos = Math.max(MIN_INTERVAL_NANOS, 4 * route.serviceTime.getMeanNanos());
+        long intervalNanos = Math.max(
+                Math.max(MIN_INTERVAL_NANOS, route.policy.getDeadlineNanos() / 4),
+                4 * route.serviceTime.getMeanNanos());
         if (overloaded && nowNanos - lastRefusalNanos > intervalNanos) {
             overloaded = false;
             backedUp = false;
         }
+        // After a gap in the arrivals, nothing is known about the time between them.
+        boolean gap = nowNanos - lastArrivalNanos > intervalNanos;
+        lastArrivalNanos = nowNanos;
         if (shallow) {
             backedUp = false;
-        } else if (!backedUp) {
+        } else if (!backedUp || gap) {
             backedUp = true;
             backedUpSinceNanos = nowNanos;
-        } else if (nowNanos - backedUpSinceNanos > intervalNanos) {
+        } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
             overloaded = true;
+            lastRefusalNanos = nowNanos;
         }
     }
 

@@ -40,6 +40,11 @@ final class DurationEstimator {
         return meanNanos;
     }
 
+    /** Returns the 99th percentile of the excess over the mean. */
+    long getExcessNanos() {
+        return (long) excessNanos;
+    }
+
     /** Returns a duration that well under 1% of the samples exceed. */
     long getUpperBoundNanos() {
         return meanNanos + (long) (1.5 * excessNanos);

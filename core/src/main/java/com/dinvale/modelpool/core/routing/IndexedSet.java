@@ -27,6 +27,10 @@ final class IndexedSet<T> {
         }
     }
 
+    boolean contains(T element) {
+        return indexes.containsKey(element);
+    }
+
     T get(int index) {
         return elements.get(index);
     }

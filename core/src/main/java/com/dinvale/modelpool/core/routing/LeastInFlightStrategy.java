@@ -40,12 +40,17 @@ final class LeastInFlightStrategy<P> implements DispatchStrategy<P> {
         for (Set<Replica<P>> replicas : replicasByLevel.values()) {
             for (Replica<P> replica : replicas) {
                 if (call.acceptsReplica(replica, nowNanos)) {
-                    // The other gateways are assumed to have as many attempts there.
-                    return Target.createQueued(replica, replica.getInFlightCount() * route.context.gatewayCount);
+                    return evaluateReplica(replica, nowNanos);
                 }
             }
         }
         return null;
+    }
+
+    @Override
+    public Target<P> evaluateReplica(Replica<P> replica, long nowNanos) {
+        // The other gateways are assumed to have as many attempts there.
+        return Target.createQueued(replica, replica.getInFlightCount() * route.context.gatewayCount);
     }
 
     @Override

@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** One model at one gateway: its replicas, its measurements, and the calls that wait for a replica. */
 final class ModelRoute<P> {
     private static final long WAITING_POLL_NANOS = 5 * MILLISECOND;
-    private static final int SAMPLE_COUNT = 8;
+    private static final int CANARY_INTERVAL = 16;
     private static final int MAX_SKIPPED_CALLS = 32;
 
     final RoutingContext<P> context;
     final String name;
     final ModelStatistics statistics = new ModelStatistics();
     final DurationEstimator serviceTime = new DurationEstimator(5 * MILLISECOND);
+    /** From a dispatch to its result. */
+    final DurationEstimator responseTime = new DurationEstimator(5 * MILLISECOND);
+
     final RetryBudget retryBudget;
     final LoadTracker loads;
     final CapacityAdmission<P> admission;
@@ -36,6 +39,7 @@ final class ModelRoute<P> {
     DispatchStrategy<P> strategy;
     boolean listedForReport;
     int activeCallCount;
+    int inFlightCount;
     long inputBytes;
 
     /** Replicas that are ready and not ejected. */
@@ -63,12 +67,12 @@ final class ModelRoute<P> {
         strategy = context.options.dispatch().createStrategy(this);
     }
 
-    void setPolicy(ModelPolicy next) {
+    void setPolicy(ModelPolicy next, boolean gatewaysChanged) {
         boolean priorityChanged = next.getPriority() != policy.getPriority();
         policy = next;
         quotaMessage = "";
         signatures.keySet().removeIf(digest -> context.policy.findApproval(name, digest) == null);
-        if (priorityChanged) {
+        if (priorityChanged || gatewaysChanged) {
             strategy = context.options.dispatch().createStrategy(this);
             for (IndexedSet<Replica<P>> replicas : routableByDigest.values()) {
                 for (int index = 0; index < replicas.size(); index++) {
@@ -113,7 +117,7 @@ final class ModelRoute<P> {
 
     /** Lets one request per second through a service time that forbids all of them, so that it is measured again. */
     boolean claimMeasurement(long nowNanos) {
-        if (nowNanos - measuredNanos < SECOND || activeCallCount > 0) {
+        if (nowNanos - measuredNanos < SECOND || inFlightCount > 0) {
             return false;
         }
         measuredNanos = nowNanos;
@@ -122,6 +126,11 @@ final class ModelRoute<P> {
 
     long getServiceTimeoutNanos() {
         return serviceTime.getMeanNanos() > 0 ? serviceTime.getUpperBoundNanos() : policy.getDeadlineNanos() / 4;
+    }
+
+    /** A model that is not critical has time to spare, and does not spend probes and hedges on short delays. */
+    long getMinDetectionNanos() {
+        return isCritical() ? 0 : Math.min(policy.getDeadlineNanos() / 10, SECOND / 4);
     }
 
     void onCallAdmitted() {
@@ -202,27 +211,24 @@ final class ModelRoute<P> {
 
     @Nullable
     Target<P> selectTarget(Call<P> call, long nowNanos) {
-        if (call.digest.isEmpty()) {
-            return strategy.selectTarget(call, nowNanos);
+        if (!call.digest.isEmpty() && !(routableByDigest.size() == 1 && hasReplica(call.digest))) {
+            return sampleReplicas(call.digest, call, nowNanos);
         }
-        IndexedSet<Replica<P>> replicas = routableByDigest.get(call.digest);
-        if (replicas == null) {
-            return null;
-        }
-        if (replicas.size() == routableCount) {
-            return strategy.selectTarget(call, nowNanos);
-        }
-        // During a rollout, a request for one digest takes the best of a few of its replicas.
-        Replica<P> best = null;
-        int offset = context.random.nextInt(replicas.size());
-        for (int index = 0; index < Math.min(SAMPLE_COUNT, replicas.size()); index++) {
-            Replica<P> replica = replicas.get((offset + index) % replicas.size());
-            if (call.acceptsReplica(replica, nowNanos)
-                    && (best == null || replica.getInFlightCount() < best.getInFlightCount())) {
-                best = replica;
+        // A strategy may leave some replicas unused, but a rollout judges its new digest by the requests that it
+        // serves.
+        if (routableByDigest.size() > 1 && call.isUndispatched() && context.random.nextInt(CANARY_INTERVAL) == 0) {
+            Target<P> target = sampleReplicas(policy.getActiveDigest(), call, nowNanos);
+            if (target != null && target.queuePosition() == 0) {
+                return target;
             }
         }
-        return best == null ? null : Target.createQueued(best, best.getInFlightCount());
+        return strategy.selectTarget(call, nowNanos);
+    }
+
+    /** Returns the best of a few replicas of {@code digest}. */
+    private @Nullable Target<P> sampleReplicas(String digest, Call<P> call, long nowNanos) {
+        IndexedSet<Replica<P>> replicas = routableByDigest.get(digest);
+        return replicas == null ? null : strategy.sampleReplicas(replicas, call, nowNanos, context.random);
     }
 
     int getWaitingCount() {
@@ -233,11 +239,11 @@ final class ModelRoute<P> {
         return waitingCalls.contains(call);
     }
 
-    /** Returns how long a call that joins the waiting ones will wait, counting on the replicas that are loading. */
+    /** Returns how long a call that joins the waiting ones will wait, by Little's law, counting on loading replicas. */
     long estimateGatewayWaitNanos() {
-        return (waitingCalls.size() + 1L)
-                * serviceTime.getMeanNanos()
-                / Math.max(1, routableSlotCount + loads.getLoadingCount());
+        long responseNanos = Math.max(responseTime.getMeanNanos(), serviceTime.getMeanNanos());
+        int concurrency = Math.max(inFlightCount, (routableSlotCount + loads.getLoadingCount()) / context.gatewayCount);
+        return (waitingCalls.size() + 1L) * responseNanos / Math.max(1, concurrency);
     }
 
     void addWaitingCall(Call<P> call) {
@@ -258,6 +264,10 @@ final class ModelRoute<P> {
             Target<P> target = selectTarget(call, nowNanos);
             if (target == null) {
                 skippedCount++;
+            } else if (target.waitNanos() + serviceTime.getMeanNanos() > call.deadlineNanos - nowNanos
+                    && (target.queuePosition() > 0 || !claimMeasurement(nowNanos))) {
+                // It would only take a slot from a call that can finish. Its deadline timer ends it.
+                iterator.remove();
             } else if (admission.isShallow(target)) {
                 iterator.remove();
                 call.sendAttempt(target, nowNanos);

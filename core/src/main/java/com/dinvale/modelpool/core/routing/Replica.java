@@ -73,7 +73,9 @@ final class Replica<P> {
             long sentNanos = route.context.scheduler.getNanos();
             worker.sendProbe(this);
             probeTimer = route.context.scheduleTimeout(
-                    Math.max(MIN_PROBE_TIMEOUT_NANOS, 4 * route.context.getReplyTimeoutNanos()),
+                    Math.max(
+                            Math.max(MIN_PROBE_TIMEOUT_NANOS, route.getMinDetectionNanos()),
+                            4 * route.context.getReplyTimeoutNanos()),
                     () -> onProbeOverdue(sentNanos));
         }
     }

@@ -91,14 +91,17 @@ public final class Router<P> {
                 .map(GatewayMember::getId)
                 .sorted()
                 .toList();
-        context.gatewayCount = Math.max(1, gatewayIds.size());
-        context.gatewayIndex = Math.max(0, gatewayIds.indexOf(context.options.gatewayId()));
+        int gatewayCount = Math.max(1, gatewayIds.size());
+        int gatewayIndex = Math.max(0, gatewayIds.indexOf(context.options.gatewayId()));
+        boolean gatewaysChanged = gatewayCount != context.gatewayCount || gatewayIndex != context.gatewayIndex;
+        context.gatewayCount = gatewayCount;
+        context.gatewayIndex = gatewayIndex;
 
         List<ModelRoute<P>> previousRoutes = List.copyOf(routes.values());
         routes.keySet().removeIf(name -> policy.findModel(name) == null);
         for (ModelPolicy model : policy.getPolicy().getModelsList()) {
             routes.computeIfAbsent(model.getName(), unused -> new ModelRoute<>(context, model))
-                    .setPolicy(model);
+                    .setPolicy(model, gatewaysChanged);
         }
         previousRoutes.forEach(ModelRoute::failUnservableCalls);
         for (WorkerConnection<P> worker : workers) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Cancel;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.IdleSubscription;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -69,7 +70,7 @@ public final class WorkerConnection<P> {
             case STARTED -> {
                 Attempt<P> attempt = attempts.get(message.getStarted().getAttemptId());
                 if (attempt != null) {
-                    attempt.onStarted(nowNanos);
+                    attempt.onStarted(message.getStarted().getWaitNanos(), nowNanos);
                 }
             }
             case REFUSED -> {
@@ -92,7 +93,21 @@ public final class WorkerConnection<P> {
                     }
                 }
             }
+            case IDLE_TOKEN -> {
+                for (Replica<P> replica : replicas) {
+                    if (!replica.ejected
+                            && replica.route.name.equals(message.getIdleToken().getModel())
+                            && replica.digest.equals(message.getIdleToken().getDigest())) {
+                        replica.route.strategy.onIdleToken(replica, nowNanos);
+                    }
+                }
+            }
             case REPLICA_TABLE -> {
+                if (table == null && context.options.dispatch() == DispatchPolicy.IDLE_TOKENS) {
+                    sendMessage(GatewayMessage.newBuilder()
+                            .setIdleSubscription(IdleSubscription.getDefaultInstance())
+                            .build());
+                }
                 table = message.getReplicaTable();
                 updateReplicas();
                 router.onReplicaTable(this);
@@ -190,7 +205,8 @@ public final class WorkerConnection<P> {
                                 .setModel(target.replica().route.name)
                                 .setDigest(target.replica().digest)
                                 .setDeadlineNanos(startByNanos + clockOffsetNanos)
-                                .setMode(target.mode()))
+                                .setMode(target.mode())
+                                .setMaxWaitNanos(target.maxWaitNanos()))
                         .build(),
                 inputs);
         return attempt;

@@ -27,8 +27,8 @@ abstract class Attempt<P> {
         return nowNanos - dispatch.getDeadlineNanos() >= 0;
     }
 
-    /** The attempt has been handed to the model process. */
-    abstract void onStarted();
+    /** The attempt has been handed to the model process, or is queued and expected to start in {@code waitNanos}. */
+    abstract void onAccepted(long waitNanos);
 
     /** The attempt will not be executed; releases its input. */
     abstract void refuse(Refused.Cause cause, long freeInNanos);

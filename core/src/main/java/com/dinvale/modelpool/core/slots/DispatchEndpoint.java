@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.IdleToken;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
@@ -13,12 +14,14 @@ import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.Started;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,17 +29,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The worker's end of the dispatch protocol. It runs only digests that the worker's own policy approves. */
 public final class DispatchEndpoint<P> {
+    private static final long IDLE_SWEEP_NANOS = 5_000_000;
+
     private final Scheduler scheduler;
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
     private final Consumer<PolicyUpdate> policyRelay;
     private final List<Session> sessions = new ArrayList<>();
+    private final Queue<Session> idleSubscribers = new ArrayDeque<>(0);
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
     private long totalServiceNanos;
     private long totalQueueNanos;
+    private Scheduler.@Nullable Timer idleTimer;
 
     /** {@code policyRelay} receives the policy updates that gateways relay. */
     public DispatchEndpoint(
@@ -100,6 +107,19 @@ public final class DispatchEndpoint<P> {
         return session;
     }
 
+    private void sendIdleToken(SlotReplica<P> replica) {
+        Session session = idleSubscribers.poll();
+        if (session != null) {
+            idleSubscribers.add(session);
+            session.sendMessage(
+                    WorkerMessage.newBuilder()
+                            .setIdleToken(IdleToken.newBuilder()
+                                    .setModel(replica.model)
+                                    .setDigest(replica.digest)),
+                    null);
+        }
+    }
+
     private boolean isApproved(Dispatch dispatch) {
         return policy.get().findApproval(dispatch.getModel(), dispatch.getDigest()) != null;
     }
@@ -125,6 +145,7 @@ public final class DispatchEndpoint<P> {
                     }
                 }
                 case PROBE -> onProbe(message.getProbe());
+                case IDLE_SUBSCRIPTION -> subscribeToIdleTokens();
                 case POLICY_UPDATE -> policyRelay.accept(message.getPolicyUpdate());
                 default -> {}
             }
@@ -134,7 +155,18 @@ public final class DispatchEndpoint<P> {
         public void close() {
             closed = true;
             sessions.remove(this);
+            idleSubscribers.remove(this);
             List.copyOf(attempts.values()).forEach(slots::cancelAttempt);
+        }
+
+        private void subscribeToIdleTokens() {
+            if (!idleSubscribers.contains(this)) {
+                idleSubscribers.add(this);
+            }
+            if (idleTimer == null) {
+                idleTimer = scheduler.scheduleRepeating(
+                        IDLE_SWEEP_NANOS, () -> slots.visitIdleExclusiveSlots(DispatchEndpoint.this::sendIdleToken));
+            }
         }
 
         private void onDispatch(Dispatch dispatch, P input) {
@@ -146,7 +178,7 @@ public final class DispatchEndpoint<P> {
             SlotReplica<P> replica = slots.findAcceptingReplica(dispatch.getModel(), dispatch.getDigest());
             if (!approved || replica == null) {
                 payloads.release(input);
-                sendRefusal(dispatch, approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED, 0);
+                sendRefusal(dispatch, approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED, 0, 0);
                 return;
             }
             SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
@@ -172,14 +204,15 @@ public final class DispatchEndpoint<P> {
                     null);
         }
 
-        private void sendRefusal(Dispatch dispatch, Refused.Cause cause, long freeInNanos) {
+        private void sendRefusal(Dispatch dispatch, Refused.Cause cause, long freeInNanos, int backlog) {
             getCounter(refusalCounts, cause).incrementAndGet();
             sendMessage(
                     WorkerMessage.newBuilder()
                             .setRefused(Refused.newBuilder()
                                     .setAttemptId(dispatch.getAttemptId())
                                     .setCause(cause)
-                                    .setFreeInNanos(freeInNanos)),
+                                    .setFreeInNanos(freeInNanos)
+                                    .setBacklog(backlog)),
                     null);
         }
 
@@ -201,11 +234,13 @@ public final class DispatchEndpoint<P> {
             }
 
             @Override
-            void onStarted() {
+            void onAccepted(long waitNanos) {
                 if (dispatch.getMode() != DispatchMode.QUEUE) {
                     sendMessage(
                             WorkerMessage.newBuilder()
-                                    .setStarted(Started.newBuilder().setAttemptId(dispatch.getAttemptId())),
+                                    .setStarted(Started.newBuilder()
+                                            .setAttemptId(dispatch.getAttemptId())
+                                            .setWaitNanos(waitNanos)),
                             null);
                 }
             }
@@ -214,7 +249,7 @@ public final class DispatchEndpoint<P> {
             void refuse(Refused.Cause cause, long freeInNanos) {
                 attempts.remove(dispatch.getAttemptId());
                 payloads.release(input);
-                sendRefusal(dispatch, cause, freeInNanos);
+                sendRefusal(dispatch, cause, freeInNanos, slots.countBacklog(replica));
             }
 
             @Override
@@ -226,7 +261,7 @@ public final class DispatchEndpoint<P> {
                     }
                     if (pending) {
                         // The digest was revoked while the attempt ran, so its result never leaves the worker.
-                        sendRefusal(dispatch, Refused.Cause.NOT_APPROVED, 0);
+                        sendRefusal(dispatch, Refused.Cause.NOT_APPROVED, 0, 0);
                     }
                     return;
                 }
@@ -242,7 +277,8 @@ public final class DispatchEndpoint<P> {
                                         .setErrorMessage(errorMessage)
                                         .setServiceNanos(serviceNanos)
                                         .setQueueNanos(startNanos - arrivalNanos)
-                                        .setQueueLength(slots.getQueueLength())),
+                                        .setBacklog(slots.countBacklog(replica))
+                                        .setFreeInNanos(slots.estimateWaitNanos(replica))),
                         result);
             }
         }

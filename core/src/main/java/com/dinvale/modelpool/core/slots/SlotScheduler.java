@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,29 +198,96 @@ public final class SlotScheduler<P> {
             return;
         }
         Slot selected = null;
-        long freeInNanos = Long.MAX_VALUE;
         for (int index = 0; index < slots.size(); index++) {
             Slot slot = slots.get(index);
-            if (slot.owner == replica || (slot.owner == null && mode != DispatchMode.START_EXCLUSIVE)) {
-                freeInNanos = Math.min(freeInNanos, slot.getFreeInNanos());
-                if (slot.attempt == null && (selected == null || (selected.owner == null && slot.owner != null))) {
-                    selected = slot;
-                }
+            boolean usable = slot.owner == replica || (slot.owner == null && mode != DispatchMode.START_EXCLUSIVE);
+            if (usable
+                    && slot.attempt == null
+                    && (selected == null || (selected.owner == null && slot.owner != null))) {
+                selected = slot;
             }
         }
         if (selected != null) {
             startAttempt(selected, attempt);
+            attempt.onAccepted(0);
             return;
         }
-        if (freeInNanos == Long.MAX_VALUE) {
+        if (countUsableSlots(replica) == 0) {
             attempt.refuse(Refused.Cause.BUSY, MAX_QUEUE_NANOS);
             return;
         }
-        long waitNanos = freeInNanos + replica.queue.size() * replica.getServiceNanos() / countUsableSlots(replica);
-        if (mode == DispatchMode.QUEUE && hasQueueCapacity(attempt, waitNanos)) {
+        long waitNanos = Math.max(1, estimateWaitNanos(replica));
+        if ((mode == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
+                && hasQueueCapacity(attempt, waitNanos)) {
             enqueueAttempt(attempt);
+            attempt.onAccepted(waitNanos);
         } else {
             attempt.refuse(Refused.Cause.BUSY, waitNanos);
+        }
+    }
+
+    /** Returns how long the replica's next attempt is expected to wait for a slot; 0 if one is idle. */
+    long estimateWaitNanos(SlotReplica<P> replica) {
+        long precedingNanos = 0;
+        for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
+            SlotReplica<P> other = replicas.get(index);
+            precedingNanos += countPreceding(other, replica) * other.getServiceNanos();
+        }
+        long firstNanos = MAX_QUEUE_NANOS + replica.getServiceNanos();
+        long secondNanos = Long.MAX_VALUE;
+        for (int index = 0; index < slots.size(); index++) {
+            Slot slot = slots.get(index);
+            if (slot.owner == replica || slot.owner == null) {
+                long freeInNanos = slot.getFreeInNanos() + (slot.owner == null ? precedingNanos / sharedSlotCount : 0);
+                secondNanos = Math.min(secondNanos, Math.max(firstNanos, freeInNanos));
+                firstNanos = Math.min(firstNanos, freeInNanos);
+            }
+        }
+        int queuedCount = replica.queue.size();
+        if (queuedCount == 0) {
+            return firstNanos;
+        }
+        // The head of the queue takes the first slot; the next attempt gets the second, or the first again.
+        return Math.min(secondNanos, firstNanos + replica.getServiceNanos())
+                + (queuedCount - 1) * replica.getServiceNanos() / Math.max(1, countUsableSlots(replica));
+    }
+
+    /** Returns the attempts that occupy the replica's usable slots or are queued ahead of its next attempt. */
+    int countBacklog(SlotReplica<P> replica) {
+        int backlog = replica.queue.size();
+        for (int index = 0; index < slots.size(); index++) {
+            Slot slot = slots.get(index);
+            backlog += slot.attempt != null && (slot.owner == replica || slot.owner == null) ? 1 : 0;
+        }
+        for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
+            backlog += countPreceding(replicas.get(index), replica);
+        }
+        return backlog;
+    }
+
+    /** Returns how many queued attempts of {@code other} get a shared slot before the next one of {@code replica}. */
+    private int countPreceding(SlotReplica<P> other, SlotReplica<P> replica) {
+        if (other == replica || other.queue.isEmpty()) {
+            return 0;
+        }
+        int rankDifference = getRank(other) - getRank(replica);
+        return rankDifference < 0
+                ? other.queue.size()
+                : rankDifference == 0 ? Math.min(other.queue.size(), replica.queue.size() + 1) : 0;
+    }
+
+    /** Passes the owner of each exclusive slot that has been idle for a whole service time to {@code consumer}. */
+    void visitIdleExclusiveSlots(Consumer<SlotReplica<P>> consumer) {
+        long nowNanos = scheduler.getNanos();
+        for (Slot slot : slots) {
+            SlotReplica<P> owner = slot.owner;
+            if (owner != null
+                    && owner.accepting
+                    && slot.attempt == null
+                    && nowNanos - slot.idleSinceNanos >= owner.getServiceNanos()) {
+                slot.idleSinceNanos = nowNanos;
+                consumer.accept(owner);
+            }
         }
     }
 
@@ -359,7 +427,6 @@ public final class SlotScheduler<P> {
                 slot.index,
                 attempt.input,
                 (status, errorMessage, output) -> finishAttempt(slot, attempt, status, errorMessage, output));
-        attempt.onStarted();
     }
 
     private void finishAttempt(
@@ -377,6 +444,7 @@ public final class SlotScheduler<P> {
             }
             replica.runningCount--;
             slot.attempt = null;
+            slot.idleSinceNanos = scheduler.getNanos();
             fillSlot(slot);
         }
         // An attempt that removeReplica has failed ignores this result.
@@ -397,6 +465,8 @@ public final class SlotScheduler<P> {
         boolean shared;
         boolean reserved;
         long chargedNanos;
+
+        long idleSinceNanos = scheduler.getNanos();
 
         Slot(int index) {
             this.index = index;

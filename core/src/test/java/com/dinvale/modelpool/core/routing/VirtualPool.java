@@ -1,0 +1,390 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.SlotReplica;
+import com.dinvale.modelpool.core.slots.SlotScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Production routers and slot schedulers, joined by ordered links with delay, in virtual time. */
+final class VirtualPool {
+    static final long MILLISECOND = 1_000_000;
+    static final long SECOND = 1_000_000_000;
+    static final String DIGEST = "sha256:a";
+
+    final VirtualScheduler clock = new VirtualScheduler();
+    final SplittableRandom random;
+    final List<Gateway> gateways = new ArrayList<>();
+    final List<Worker> workers = new ArrayList<>();
+    LongSupplier oneWayNanos = () -> 150_000;
+    PolicySnapshot policy = PolicySnapshot.NONE;
+
+    VirtualPool(int gatewayCount, DispatchPolicy dispatch, boolean hedging, long seed) {
+        random = new SplittableRandom(seed);
+        Policy.Builder initial = Policy.newBuilder().setClusterId("cluster");
+        for (int index = 0; index < gatewayCount; index++) {
+            gateways.add(new Gateway(new RoutingOptions("gateway-" + index, dispatch, hedging)));
+            initial.addGateways(GatewayMember.newBuilder().setId("gateway-" + index));
+        }
+        changePolicy(unused -> initial);
+    }
+
+    void changePolicy(UnaryOperator<Policy.Builder> change) {
+        policy = new PolicySnapshot(change.apply(policy.getPolicy().toBuilder())
+                .setRevision(policy.getRevision() + 1)
+                .build());
+        gateways.forEach(gateway -> gateway.router.applyPolicy(policy));
+    }
+
+    void addModel(String name, Priority priority, long deadlineMillis) {
+        changePolicy(next -> next.addModels(ModelPolicy.newBuilder()
+                .setName(name)
+                .setPriority(priority)
+                .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST))
+                .setActiveDigest(DIGEST)
+                .setFallback("manual-review")
+                .setQuotaRate(100)
+                .setDeadlineNanos(deadlineMillis * MILLISECOND)));
+    }
+
+    Worker addWorker(int slotCount) {
+        Worker worker = new Worker("worker-" + workers.size(), slotCount);
+        workers.add(worker);
+        gateways.forEach(gateway -> worker.links.add(new Link(gateway, worker)));
+        return worker;
+    }
+
+    Request sendRequest(int gatewayIndex, String model) {
+        return sendRequest(gatewayIndex, model, "", Long.MAX_VALUE);
+    }
+
+    Request sendRequest(int gatewayIndex, String model, String version, long timeoutNanos) {
+        Request request = new Request(model, version, timeoutNanos);
+        gateways.get(gatewayIndex).router.startCall(request);
+        return request;
+    }
+
+    long countAttempts(String model, ModelStatistics.AttemptEvent event) {
+        return gateways.stream()
+                .mapToLong(gateway -> gateway.getSummary(model).statistics().getAttemptCount(event))
+                .sum();
+    }
+
+    /** A request is its own payload, so a result shows whose it is. */
+    final class Request implements Caller<Request> {
+        final long arrivalNanos = clock.getNanos();
+        final String model;
+        final String version;
+        final long timeoutNanos;
+
+        @Nullable
+        Call<Request> call;
+
+        @Nullable
+        Failure failure;
+
+        String digest = "";
+        long latencyNanos = Long.MAX_VALUE;
+        int replyCount;
+        int executionCount;
+        int releaseCount;
+        long lastStartNanos;
+
+        Request(String model, String version, long timeoutNanos) {
+            this.model = model;
+            this.version = version;
+            this.timeoutNanos = timeoutNanos;
+        }
+
+        boolean hasResult() {
+            return !digest.isEmpty();
+        }
+
+        /** Returns the reason of the failure, "OK" for a result, or "NONE" before the reply. */
+        String getStatus() {
+            return failure != null ? failure.reason().name() : hasResult() ? "OK" : "NONE";
+        }
+
+        @Override
+        public String getModelName() {
+            return model;
+        }
+
+        @Override
+        public String getModelVersion() {
+            return version;
+        }
+
+        @Override
+        public long getArrivalNanos() {
+            return arrivalNanos;
+        }
+
+        @Override
+        public long getTimeoutNanos() {
+            return timeoutNanos;
+        }
+
+        @Override
+        public void onAdmitted(Call<Request> admitted) {
+            call = admitted;
+            admitted.submitInputs(this);
+        }
+
+        @Override
+        public void onResult(String resultDigest, Request outputs) {
+            if (!equals(outputs)) {
+                throw new AssertionError("the result belongs to another request");
+            }
+            digest = resultDigest;
+            recordReply();
+        }
+
+        @Override
+        public void onFailure(Failure reply) {
+            failure = reply;
+            recordReply();
+        }
+
+        private void recordReply() {
+            replyCount++;
+            latencyNanos = clock.getNanos() - arrivalNanos;
+        }
+    }
+
+    final class Gateway implements RouterHost<Request> {
+        final Router<Request> router;
+        final List<DemandReport> reports = new ArrayList<>();
+        boolean leased = true;
+        boolean tokenAvailable = true;
+
+        Gateway(RoutingOptions options) {
+            router = new Router<>(clock, random.split(), this, options);
+        }
+
+        ModelSummary getSummary(String model) {
+            return router.summarizeModels().stream()
+                    .filter(summary -> summary.model().equals(model))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        @Override
+        public boolean hasLease() {
+            return leased;
+        }
+
+        @Override
+        public void acquireToken(ModelPolicy model, Call<Request> call) {
+            if (tokenAvailable) {
+                call.onTokenGranted();
+            } else {
+                call.onTokenDenied(100 * MILLISECOND);
+            }
+        }
+
+        @Override
+        public void reportDemand(DemandReport report) {
+            reports.add(report);
+        }
+
+        @Override
+        public int getPayloadBytes(Request payload) {
+            return 2048;
+        }
+
+        @Override
+        public void releasePayload(Request payload) {
+            payload.releaseCount++;
+        }
+    }
+
+    /** Holds back tasks while it is paused, as SIGSTOP does. */
+    static class Pausable {
+        private final List<Runnable> heldTasks = new ArrayList<>();
+        private boolean paused;
+
+        void runTask(Runnable task) {
+            if (paused) {
+                heldTasks.add(task);
+            } else {
+                task.run();
+            }
+        }
+
+        void setPaused(boolean value) {
+            paused = value;
+            List<Runnable> tasks = List.copyOf(heldTasks);
+            heldTasks.clear();
+            tasks.forEach(this::runTask);
+        }
+    }
+
+    final class Worker extends Pausable implements Payloads<Request> {
+        final List<Link> links = new ArrayList<>();
+        final List<ModelProcess> processes = new ArrayList<>();
+        final List<GatewayMessage> relayedPolicies = new ArrayList<>();
+        final SlotScheduler<Request> slots;
+        final DispatchEndpoint<Request> endpoint;
+        final ReplicaTable.Builder table;
+        /** The worker's policy; null while it follows the pool's. */
+        @Nullable
+        PolicySnapshot stalePolicy;
+
+        Worker(String id, int slotCount) {
+            slots = new SlotScheduler<>(clock, slotCount);
+            endpoint = new DispatchEndpoint<>(
+                    clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, update -> {
+                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyUpdate(update);
+                        publishTable();
+                    });
+            table = ReplicaTable.newBuilder()
+                    .setWorkerId(id)
+                    .setClusterId("cluster")
+                    .setSlotCount(slotCount);
+            publishTable();
+        }
+
+        ModelProcess addReplica(String model, int exclusiveSlots, double share, LongSupplier serviceNanos) {
+            return addReplica(model, DIGEST, exclusiveSlots, share, serviceNanos);
+        }
+
+        ModelProcess addReplica(
+                String model, String digest, int exclusiveSlots, double share, LongSupplier serviceNanos) {
+            ModelProcess process = new ModelProcess(this, serviceNanos);
+            ModelPolicy modelPolicy = java.util.Objects.requireNonNull(policy.findModel(model));
+            SlotReplica<Request> replica =
+                    slots.addReplica(model, digest, modelPolicy.getPriority(), process, () -> {});
+            long warmUpNanos = serviceNanos.getAsLong();
+            slots.setReserve(replica, exclusiveSlots, share);
+            slots.startServing(replica, warmUpNanos);
+            table.addReplicas(ReplicaStatus.newBuilder()
+                    .setModel(model)
+                    .setDigest(digest)
+                    .setState(ReplicaState.READY)
+                    .setExclusiveSlots(exclusiveSlots)
+                    .setLoadNanos(2 * SECOND)
+                    .setServiceNanos(warmUpNanos));
+            publishTable();
+            processes.add(process);
+            return process;
+        }
+
+        void publishTable() {
+            endpoint.publishTable(table.setPolicyRevision((stalePolicy != null ? stalePolicy : policy).getRevision())
+                    .build());
+        }
+
+        void kill() {
+            setPaused(true);
+            links.forEach(link -> link.toGateway.send(link.connection::onClosed));
+        }
+
+        @Override
+        public int getByteCount(Request payload) {
+            return 2048;
+        }
+
+        @Override
+        public void release(Request payload) {}
+    }
+
+    final class ModelProcess extends Pausable implements ReplicaExecutor<Request> {
+        private final Worker worker;
+        private final LongSupplier serviceNanos;
+        Completed.Status status = Completed.Status.OK;
+        int executionCount;
+
+        ModelProcess(Worker worker, LongSupplier serviceNanos) {
+            this.worker = worker;
+            this.serviceNanos = serviceNanos;
+        }
+
+        @Override
+        public void execute(int slotIndex, Request input, Completion<Request> completion) {
+            executionCount++;
+            input.executionCount++;
+            input.lastStartNanos = clock.getNanos();
+            boolean succeeds = status == Completed.Status.OK;
+            scheduleReply(
+                    succeeds ? serviceNanos.getAsLong() : 100_000,
+                    () -> completion.complete(status, succeeds ? "" : "injected", succeeds ? input : null));
+        }
+
+        @Override
+        public void probe(Runnable onReply) {
+            scheduleReply(100_000, onReply);
+        }
+
+        private void scheduleReply(long delayNanos, Runnable reply) {
+            clock.schedule(delayNanos, () -> runTask(() -> worker.runTask(reply)));
+        }
+    }
+
+    /** One direction of a link. */
+    final class Pipe {
+        private long lastDeliveryNanos;
+
+        void send(Runnable delivery) {
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, clock.getNanos() + oneWayNanos.getAsLong());
+            clock.schedule(lastDeliveryNanos - clock.getNanos(), delivery);
+        }
+    }
+
+    final class Link implements WorkerChannel<Request> {
+        final Pipe toGateway = new Pipe();
+        final WorkerConnection<Request> connection;
+        private final Pipe toWorker = new Pipe();
+        private final Worker worker;
+        private final DispatchEndpoint<Request>.Session session;
+        boolean closed;
+
+        Link(Gateway gateway, Worker worker) {
+            this.worker = worker;
+            WorkerConnection<Request> opened = gateway.router.connectWorker(worker.table.getWorkerId(), this);
+            connection = opened;
+            Request empty = new Request("", "", 0);
+            session = worker.endpoint.openSession((message, payload) -> worker.runTask(
+                    () -> toGateway.send(() -> opened.onMessage(message, payload != null ? payload : empty))));
+        }
+
+        @Override
+        public void send(GatewayMessage message) {
+            if (message.hasPolicyUpdate()) {
+                worker.relayedPolicies.add(message);
+            }
+            toWorker.send(() -> worker.runTask(() -> session.onMessage(message, null)));
+        }
+
+        @Override
+        public void send(GatewayMessage message, Request payload) {
+            toWorker.send(() -> worker.runTask(() -> session.onMessage(message, payload)));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            toWorker.send(() -> worker.runTask(session::close));
+        }
+    }
+}
