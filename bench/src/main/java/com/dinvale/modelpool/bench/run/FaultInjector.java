@@ -35,6 +35,8 @@ public final class FaultInjector {
     /** The newest fault of each node that has one. */
     private final Map<String, ScenarioEvent.Fault> openFaults = new ConcurrentHashMap<>();
 
+    private final Set<ScenarioEvent.Fault> unfinishedRestarts = ConcurrentHashMap.newKeySet();
+
     /** Without a {@code partitioner}, a partition becomes a pause. */
     public FaultInjector(
             RunContext context,
@@ -64,7 +66,9 @@ public final class FaultInjector {
 
     private void runFault(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {
         if (fault.action() == Action.RESTART) {
+            unfinishedRestarts.add(fault);
             restartInBatches(fault, ids);
+            unfinishedRestarts.remove(fault);
             return;
         }
         BiConsumer<List<String>, Boolean> network = fault.action() == Action.PARTITION ? partitioner : null;
@@ -152,8 +156,10 @@ public final class FaultInjector {
                 + (ids.size() > 4 ? ids.size() + " nodes: " + ids.subList(0, 3) + " ..." : ids.toString()));
     }
 
-    /** Records an error for each node that has exited without a fault. */
+    /** Records an error for each node that has exited without a fault, and for each restart that has not finished. */
     public void checkNodes() {
+        unfinishedRestarts.forEach(fault -> context.recordError("the restart of role "
+                + fault.role().getLabel() + " at " + fault.atS() + " s had not finished when the run ended"));
         processes.getNodes().stream()
                 .map(ClusterNode::id)
                 .filter(id -> !openFaults.containsKey(id) && !processes.isRunning(id))
