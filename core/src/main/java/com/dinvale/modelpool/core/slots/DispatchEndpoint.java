@@ -278,7 +278,7 @@ public final class DispatchEndpoint<P> {
                                         .setServiceNanos(serviceNanos)
                                         .setQueueNanos(startNanos - arrivalNanos)
                                         .setBacklog(slots.countBacklog(replica))
-                                        .setFreeInNanos(slots.estimateWaitNanos(replica))),
+                                        .setFreeInNanos(slots.estimateWaitNanos(replica, true))),
                         result);
             }
         }

@@ -216,7 +216,7 @@ public final class SlotScheduler<P> {
             attempt.refuse(Refused.Cause.BUSY, MAX_QUEUE_NANOS);
             return;
         }
-        long waitNanos = Math.max(1, estimateWaitNanos(replica));
+        long waitNanos = Math.max(1, estimateWaitNanos(replica, mode != DispatchMode.START_EXCLUSIVE));
         if ((mode == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
                 && hasQueueCapacity(attempt, waitNanos)) {
             enqueueAttempt(attempt);
@@ -227,7 +227,7 @@ public final class SlotScheduler<P> {
     }
 
     /** Returns how long the replica's next attempt is expected to wait for a slot; 0 if one is idle. */
-    long estimateWaitNanos(SlotReplica<P> replica) {
+    long estimateWaitNanos(SlotReplica<P> replica, boolean includeShared) {
         long precedingNanos = 0;
         for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
             SlotReplica<P> other = replicas.get(index);
@@ -237,7 +237,7 @@ public final class SlotScheduler<P> {
         long secondNanos = Long.MAX_VALUE;
         for (int index = 0; index < slots.size(); index++) {
             Slot slot = slots.get(index);
-            if (slot.owner == replica || slot.owner == null) {
+            if (slot.owner == replica || (slot.owner == null && includeShared)) {
                 long freeInNanos = slot.getFreeInNanos() + (slot.owner == null ? precedingNanos / sharedSlotCount : 0);
                 secondNanos = Math.min(secondNanos, Math.max(firstNanos, freeInNanos));
                 firstNanos = Math.min(firstNanos, freeInNanos);
