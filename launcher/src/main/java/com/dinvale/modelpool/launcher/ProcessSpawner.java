@@ -10,12 +10,13 @@ import java.util.List;
 
 /**
  * Starts processes that outlive this one, each leading its own process group. They share one new session, because Linux
- * schedules sessions as groups and thread priorities have no effect between groups. They are children of a small shell,
+ * schedules sessions as groups and thread priorities have no effect between groups; it gets the weight of the caller's session. They are children of a small shell,
  * which spares this JVM a thread for each.
  */
 final class ProcessSpawner implements AutoCloseable {
     /** Reads NUL-terminated fields: an argument count, a log file and the arguments. Prints the process id. */
     private static final String SCRIPT = """
+            read -r _ _ session_nice <"/proc/$PPID/autogroup" && echo "$session_nice" >/proc/self/autogroup
             set -m
             while IFS= read -r -d '' count && IFS= read -r -d '' log_file; do
               mapfile -d '' -n "$count" arguments
