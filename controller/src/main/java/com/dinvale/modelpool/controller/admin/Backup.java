@@ -11,7 +11,7 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The content of a backup file. Only {@code epoch} and {@code state} are restored, under the checksum.
+ * The content of a backup file. Its {@code cluster_id} and {@code revision} are only for people to read.
  *
  * @param epoch of the group that the backup was taken from
  */

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -84,7 +85,7 @@ public final class MemberSupervisor implements AutoCloseable {
     }
 
     public void start() {
-        Thread.ofPlatform().name("supervisor").daemon().start(() -> {
+        Thread thread = Thread.ofPlatform().name("supervisor").daemon().start(() -> {
             while (!closed) {
                 lock.lock();
                 try {
@@ -96,9 +97,12 @@ public final class MemberSupervisor implements AutoCloseable {
                 } finally {
                     lock.unlock();
                 }
-                LockSupport.parkNanos((member == null ? WAITING_PERIOD : RUNNING_PERIOD).toNanos());
+                LockSupport.parkNanos(
+                        (member == null || getStatus().getLeaderLinkClosed() ? WAITING_PERIOD : RUNNING_PERIOD)
+                                .toNanos());
             }
         });
+        network.setDisconnectListener(() -> LockSupport.unpark(thread));
     }
 
     /** Returns null while the Raft server is stopped. */
@@ -223,6 +227,10 @@ public final class MemberSupervisor implements AutoCloseable {
         if (origin == null) {
             setWaitCause("no controller that answers has a policy; for a new cluster, run 'modelpool bootstrap'");
         } else if (member != null) {
+            if (RecoveryRule.shouldReplaceLeader(identity.getId(), origin.getGroup(), statuses)) {
+                member.startElection(
+                        Objects.requireNonNull(statuses.get(identity.getId())).getLeaderId());
+            }
             checkCatchUp(member);
         } else {
             statuses.put(identity.getId(), getStatus());

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ public final class PeerNetwork implements AutoCloseable {
     private final NodeLoop loop = new NodeLoop("peers");
     private final Transport transport;
     private final Map<String, Peer> peers = new HashMap<>();
+    private final Set<String> connectedIds = ConcurrentHashMap.newKeySet();
+    private volatile Runnable disconnectListener = () -> {};
     private long nextCallId;
 
     /** The request was not sent, so it has had no effect. */
@@ -54,6 +57,15 @@ public final class PeerNetwork implements AutoCloseable {
     /** {@code handler} runs on the loop and must not block. */
     public void listen(Address address, Function<PeerRequest, CompletableFuture<ByteString>> handler) {
         PROTOCOL.listen(transport, address, () -> new Caller(handler));
+    }
+
+    boolean isConnected(String peerId) {
+        return connectedIds.contains(peerId);
+    }
+
+    /** {@code listener} runs on the loop whenever a link to another controller closes. */
+    void setDisconnectListener(Runnable listener) {
+        disconnectListener = listener;
     }
 
     /** Keeps links to exactly these controllers. */
@@ -120,6 +132,7 @@ public final class PeerNetwork implements AutoCloseable {
         @Override
         public void onOpened(Link<PeerRequest> opened) {
             link = opened;
+            connectedIds.add(id);
             lastReplyNanos = loop.getNanos();
         }
 
@@ -138,6 +151,8 @@ public final class PeerNetwork implements AutoCloseable {
         @Override
         public void onClosed(String cause) {
             link = null;
+            connectedIds.remove(id);
+            disconnectListener.run();
             List<CompletableFuture<ByteString>> replies = List.copyOf(pendingCalls.values());
             pendingCalls.clear();
             replies.forEach(reply -> reply.completeExceptionally(

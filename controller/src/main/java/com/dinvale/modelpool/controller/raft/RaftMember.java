@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -168,6 +171,7 @@ public final class RaftMember implements AutoCloseable {
 
     /** Takes none of Ratis's locks, so that it can run on the peer loop. */
     MemberStatus.Builder createStatus() {
+        String leaderId = getLeaderId();
         TermIndex applied = stateMachine.getLastAppliedTermIndex();
         return MemberStatus.newBuilder()
                 .setPhase(MemberStatus.Phase.RUNNING)
@@ -175,7 +179,8 @@ public final class RaftMember implements AutoCloseable {
                 .setLastTerm(applied.getTerm())
                 .setLastIndex(Math.max(0, applied.getIndex()))
                 .setCurrentTerm(division.getInfo().getCurrentTerm())
-                .setLeaderId(getLeaderId())
+                .setLeaderId(leaderId)
+                .setLeaderLinkClosed(!leaderId.isEmpty() && !leaderId.equals(id) && !network.isConnected(leaderId))
                 .setRevision(getState().policy().getRevision());
     }
 
@@ -241,6 +246,21 @@ public final class RaftMember implements AutoCloseable {
                 .thenApply(status -> status.getId().equals(member.getId())
                         && RecoveryRule.holdsGroup(status, group)
                         && status.getCurrentTerm() == term);
+    }
+
+    /** Stands for election at once, as if {@code leaderId} had handed over. Has no effect if a newer term has begun. */
+    void startElection(String leaderId) throws IOException {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry != null) {
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                    .setId(division.getMemberId().getGroupId().toByteString())))
+                    .setLeaderLastEntry(lastEntry.toProto())
+                    .build());
+        }
     }
 
     /** Hands the leadership to {@code successorId}, or with null just gives it up. */

@@ -50,6 +50,23 @@ public final class RecoveryRule {
         return status.getPhase() != MemberStatus.Phase.WAITING || status.getLastTerm() > 0;
     }
 
+    /**
+     * Returns whether {@code selfId} should stand for election without waiting for its timeout: a majority has lost its
+     * connection to the leader, which a crash causes and load does not, and this member is the first of them.
+     */
+    public static boolean shouldReplaceLeader(String selfId, RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        MemberStatus self = statuses.get(selfId);
+        List<MemberStatus> disconnected = statuses.values().stream()
+                .filter(status -> self != null
+                        && holdsGroup(status, group)
+                        && status.getLeaderLinkClosed()
+                        && status.getCurrentTerm() == self.getCurrentTerm())
+                .sorted(NEWEST_FIRST)
+                .toList();
+        return disconnected.size() >= getMajority(group)
+                && disconnected.getFirst().getId().equals(selfId);
+    }
+
     /** {@code statuses} holds the answers to one poll by member id, that of {@code selfId} included. */
     public static Decision decideStart(String selfId, RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         List<String> ids =

@@ -116,6 +116,30 @@ class RecoveryRuleTest {
         assertWaits("c9", group, Map.of("c0", intact), "not one of the members");
     }
 
+    @Test
+    void oneMemberReplacesALeaderThatAMajorityCannotReach() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus first = MemberStatus.newBuilder()
+                .setId("c1")
+                .setGroup(group)
+                .setLeaderLinkClosed(true)
+                .build();
+        MemberStatus second = first.toBuilder().setId("c2").build();
+        assertThat(RecoveryRule.shouldReplaceLeader("c1", group, Map.of("c1", first, "c2", second)))
+                .isTrue();
+        assertThat(RecoveryRule.shouldReplaceLeader("c2", group, Map.of("c1", first, "c2", second)))
+                .isFalse();
+        assertThat(RecoveryRule.shouldReplaceLeader(
+                        "c1",
+                        group,
+                        Map.of(
+                                "c1",
+                                first,
+                                "c2",
+                                second.toBuilder().setLeaderLinkClosed(false).build())))
+                .isFalse();
+    }
+
     private static void assertWaits(
             String id, RaftGroupSpec group, Map<String, MemberStatus> statuses, String expectedCause) {
         RecoveryRule.Decision decision = RecoveryRule.decideStart(id, group, statuses);
