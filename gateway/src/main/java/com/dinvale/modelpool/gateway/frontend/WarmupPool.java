@@ -190,7 +190,7 @@ final class WarmupPool implements Coordination {
                                     .setAttemptId(attemptId)
                                     .setServiceNanos(SERVICE_NANOS)
                                     .setQueueNanos(attemptId % 2)
-                                    .setQueueLength((int) (attemptId % 2))),
+                                    .setBacklog((int) (attemptId % 2))),
                     outputs.retainedDuplicate());
         }
 
