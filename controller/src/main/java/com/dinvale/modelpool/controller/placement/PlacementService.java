@@ -14,7 +14,7 @@ import com.dinvale.modelpool.controller.LeaderService;
 import com.dinvale.modelpool.controller.NodeSession;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
 import com.dinvale.modelpool.core.placement.Planner;
-import java.util.HashMap;
+import java.util.HashMap; import com.dinvale.modelpool.core.placement.PlacementEvent; import com.dinvale.modelpool.core.placement.ClusterInspector;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +25,13 @@ import java.util.function.Function;
 
 /** Connects the {@link Planner} to the leader's sessions, and tells the gateways which workers to dial. */
 public final class PlacementService implements LeaderService {
-    private final LeaderContext context;
+    private static final long SUMMARY_PERIOD_NANOS = 1_000_000_000;
+
+/** Bounds the state where every restart brings a new worker id. */
+private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
+
+private final LeaderContext context; private final PlacementMetrics metrics; private final Scheduler.Timer summaryTimer;
+private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<>();
     private final Planner planner;
     private final Scheduler.Timer roundTimer;
     private final Map<String, NodeSession> workerSessions = new HashMap<>();
@@ -34,11 +40,10 @@ public final class PlacementService implements LeaderService {
     private final WorkerDirectory.Builder directoryChanges = WorkerDirectory.newBuilder();
 
     /** {@code cachingWorkers} returns the ids of the workers that have a digest on disk. */
-    public PlacementService(LeaderContext context, Function<String, Set<String>> cachingWorkers) {
-        this.context = context;
+    public PlacementService(LeaderContext context, Function<String, Set<String>> cachingWorkers, PlacementMetrics metrics) { this.context = context; this.metrics = metrics;
         planner = new Planner(context.getScheduler(), context.getTerm(), cachingWorkers, this::sendAssignment);
         planner.applyPolicy(context.getPolicy());
-        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound);
+        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound); summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
     /** Returns the workers that are live and not cordoned. */
@@ -53,10 +58,7 @@ public final class PlacementService implements LeaderService {
 
     @Override
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute(
-                "GET",
-                "/v1/status",
-                request -> CompletableFuture.completedFuture(StatusJson.createStatus(context, planner)));
+        new PlacementRoutes(context, planner, this::removeWorker).registerRoutes(routes);
     }
 
     @Override
@@ -103,8 +105,29 @@ public final class PlacementService implements LeaderService {
 
     private void runRound() {
         flushDirectory();
-        planner.planRound();
-    }
+        long startNanos = context.getScheduler().getNanos();
+planner.planRound();
+metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos); }
+
+private void publishSummary() {
+ClusterInspector inspector = planner.createInspector();
+inspector.listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
+metrics.setSummary(inspector.createSummary());
+for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
+long count = planner.getEvents().getCount(kind);
+metrics.addEvents(kind, count - publishedEventCounts.getOrDefault(kind, 0L));
+publishedEventCounts.put(kind, count); } }
+
+/** A silent worker's session is closed too, so that it says hello again if it returns. */
+private void removeWorker(String workerId) {
+NodeSession session = workerSessions.remove(workerId);
+if (session != null) { session.close(); }
+planner.removeWorker(workerId);
+addressesById.remove(workerId);
+flushDirectory();
+directoryChanges.addRemovedWorkerIds(workerId);
+flushDirectory(); }
+
 
     private void flushDirectory() {
         if (directoryChanges.getAddedCount() + directoryChanges.getRemovedWorkerIdsCount() > 0) {
@@ -126,6 +149,6 @@ public final class PlacementService implements LeaderService {
 
     @Override
     public void close() {
-        roundTimer.cancel();
+        roundTimer.cancel(); summaryTimer.cancel(); metrics.setSummary(ClusterInspector.Summary.EMPTY);
     }
 }

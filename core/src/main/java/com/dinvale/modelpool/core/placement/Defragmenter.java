@@ -2,66 +2,44 @@ package com.dinvale.modelpool.core.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Makes room for pinned replicas of one model where smaller pinned replicas are scattered over every worker. It only
  * marks those as retiring; each stays until its successor is ready elsewhere.
  */
 final class Defragmenter {
-    /** A worker's room if only its pinned replicas stayed. */
-    private static final class Room {
-        final WorkerState worker;
-        final List<ModelState> models = new ArrayList<>();
-        long freeBytes;
-        boolean source;
-        boolean destination;
+    private static final int MAX_MISS_COUNT = 8;
 
-        Room(WorkerState worker) {
-            this.worker = worker;
-            freeBytes = worker.spec.getMemoryBytes();
-            worker.replicas.stream().filter(Replica::isPinned).forEach(replica -> addModel(replica.model));
-        }
+    private final ClusterState cluster;
+    private final ModelState model;
+    private final List<PinnedRoom> destinations = new ArrayList<>();
+    private final Set<PinnedRoom> usedDestinations = new HashSet<>();
 
-        void addModel(ModelState model) {
-            models.add(model);
-            freeBytes -= model.getMemoryBytes();
-        }
-
-        void removeModel(ModelState model) {
-            models.remove(model);
-            freeBytes += model.getMemoryBytes();
-        }
-
-        boolean canHold(ModelState model) {
-            return freeBytes >= model.getMemoryBytes()
-                    && models.size() < worker.spec.getMaxModels()
-                    && !models.contains(model);
-        }
+    Defragmenter(ClusterState cluster, ModelState model) {
+        this.cluster = cluster;
+        this.model = model;
     }
 
-    private Defragmenter() {}
-
-    /** Starts to empty up to {@code workerCount} workers for {@code model}, as far as others have room. */
-    static void retireObstacles(ClusterState cluster, ModelState model, int workerCount) {
+    /** Starts to make room on up to {@code workerCount} workers, as far as others can take the obstacles. */
+    void retireObstacles(int workerCount) {
         if (cluster.workers.stream().anyMatch(WorkerState::isMakingRoom)) {
             return;
         }
-        List<Room> rooms = cluster.workers.stream()
+        List<PinnedRoom> rooms = cluster.workers.stream()
                 .filter(WorkerState::isSchedulable)
-                .map(Room::new)
-                .sorted(Comparator.comparingLong(room -> -room.freeBytes))
+                .map(PinnedRoom::new)
+                .filter(room -> !room.canHold(model))
+                .sorted(Comparator.comparingLong(room -> -room.getFreeBytes()))
                 .toList();
-        List<Room> sources = rooms.stream()
-                .filter(room -> !room.models.contains(model) && !room.canHold(model))
-                .toList();
-        List<Room> destinations = new ArrayList<>(rooms.reversed());
-        destinations.removeIf(room -> room.canHold(model) || room.models.size() >= room.worker.spec.getMaxModels());
+        rooms.reversed().stream().filter(room -> !room.isFull()).forEach(destinations::add);
         int remainingCount = workerCount;
         int missCount = 0;
-        for (Room room : sources) {
-            if (remainingCount > 0 && missCount < 8 && !room.destination) {
-                List<Replica> obstacles = selectObstacles(room, model, destinations);
+        for (PinnedRoom room : rooms) {
+            if (remainingCount > 0 && missCount < MAX_MISS_COUNT && !room.holdsModel(model) && !usedDestinations.contains(room)) {
+                List<Replica> obstacles = selectObstacles(room);
                 obstacles.forEach(replica -> replica.startRetiring(cluster.getNanos()));
                 remainingCount -= obstacles.isEmpty() ? 0 : 1;
                 missCount += obstacles.isEmpty() ? 1 : 0;
@@ -69,26 +47,23 @@ final class Defragmenter {
         }
     }
 
-    /** Returns the replicas whose move would let {@code model} fit; none if that is impossible. */
-    private static List<Replica> selectObstacles(Room room, ModelState model, List<Room> destinations) {
+    /** Returns the replicas whose move would let the model fit; none if that is impossible. */
+    private List<Replica> selectObstacles(PinnedRoom room) {
         List<Replica> movable = room.worker.replicas.stream()
-                .filter(replica ->
-                        replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
+                .filter(replica -> replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
                 .sorted(Comparator.comparing(replica -> replica.model.isCritical()))
                 .toList();
         List<Replica> obstacles = new ArrayList<>();
-        room.source = true;
+        destinations.remove(room);
         for (Replica replica : movable) {
             if (room.canHold(model)) {
                 break;
             }
             destinations.stream()
-                    .filter(other -> !other.source
-                            && other.canHold(replica.model)
-                            && other.worker.getSharedSlots() > replica.getExclusiveSlots())
+                    .filter(other -> other.canHold(replica.model) && other.worker.getSharedSlots() > replica.getExclusiveSlots())
                     .findFirst()
                     .ifPresent(other -> {
-                        other.destination = true;
+                        usedDestinations.add(other);
                         other.addModel(replica.model);
                         room.removeModel(replica.model);
                         obstacles.add(replica);

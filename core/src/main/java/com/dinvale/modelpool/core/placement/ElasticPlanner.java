@@ -190,7 +190,7 @@ final class ElasticPlanner {
                         || (replica.isReady()
                                 && !replica.retiring
                                 && nowNanos - replica.readyNanos < ReservePlanner.HANDOVER_NANOS));
-        boolean failing = model.getLoadLimit(model.rollout.getSafeDigest(), nowNanos) != Integer.MAX_VALUE;
+        boolean failing = model.isFailingToLoad();
         boolean otherServes = model.replicas.stream()
                 .anyMatch(replica ->
                         replica.isServing() && !replica.isLeaving() && !(halted && model.isOutdated(replica)));
@@ -223,11 +223,10 @@ final class ElasticPlanner {
             model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null;
             if (model.rollout.blocked) {
                 model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
-                if (model.replicas.size() > 1 || model.busySlots == 0) {
+                if ((model.replicas.size() > 1 || model.busySlots == 0) && !model.isFailingToLoad()) {
                     model.replicas.stream()
                             .filter(replica -> replica.worker.isAssignable() && !replica.isPinned())
-                            .filter(unused ->
-                                    model.getLoadLimit(request.digest(), cluster.getNanos()) == Integer.MAX_VALUE)
+                            
                             .findFirst()
                             .ifPresent(replica -> {
                                 cluster.evictReplica(

@@ -129,15 +129,15 @@ public final class Planner {
         }
     }
 
-    /** Forgets a worker that is lost. Returns false if it is live. */
-    public boolean removeWorker(String workerId) {
+    /** Forgets a worker, unless it is live. */
+ public void removeWorker(String workerId) {
         WorkerState worker = cluster.workersById.get(workerId);
         if (worker != null && worker.lost) {
             cluster.workersById.remove(workerId);
             cluster.workers.remove(worker);
             cluster.events.addWorkerEvent(worker, "removed", "");
         }
-        return worker == null || worker.lost;
+        
     }
 
     /** Returns the workers that can take replicas. */
@@ -201,7 +201,7 @@ public final class Planner {
     private boolean hasPlannedLoad(ModelState model) {
         Rollout rollout = model.rollout;
         boolean rolling = rollout.isCanaryPending() || rollout.getPhase() == Rollout.Phase.ROLLING;
-        boolean retrying = model.getLoadLimit(rollout.getTargetDigest(), cluster.getNanos()) != Integer.MAX_VALUE;
+        boolean retrying = model.isFailingToLoad();
         return (rolling && !rollout.blocked) || (retrying && (model.reserveIncomplete || model.elasticIncomplete));
     }
 }

@@ -19,7 +19,7 @@ final class ReservePlanner {
     /** Gateways have learned of a ready replica by then. */
     static final long HANDOVER_NANOS = 200_000_000;
 
-    private static final double TOLERANCE = 1e-6;
+    static final double TOLERANCE = 1e-6;
 
     private final ClusterState cluster;
     private final Placer placer;
@@ -231,10 +231,10 @@ final class ReservePlanner {
         long nowNanos = cluster.getNanos();
         // If this model was itself making room, there is none for its successors after all.
         model.selectReplicas(Replica::isPinned).forEach(replica -> replica.retiring = false);
-        if (model.getLoadLimit(model.rollout.getSafeDigest(), nowNanos) == Integer.MAX_VALUE
+        if (!model.isFailingToLoad()
                 && nowNanos - nextDefragmentationNanos >= 0) {
             nextDefragmentationNanos = nowNanos + DEFRAGMENTATION_PERIOD_NANOS;
-            Defragmenter.retireObstacles(cluster, model, count);
+            new Defragmenter(cluster, model).retireObstacles(count);
         }
     }
 

@@ -1,0 +1,57 @@
+package com.dinvale.modelpool.cli.status;
+
+import com.dinvale.modelpool.cli.admin.AdminCommand;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Explains the state of one model. */
+@Command(
+        name = "describe",
+        description = "Show which limit refuses a model's requests, its replicas, its rollout and its last load error.")
+public final class DescribeCommand extends AdminCommand {
+    @Parameters(paramLabel = "MODEL")
+    String name = "";
+
+    @Override
+    protected void runCommand(AdminClient client) {
+        JsonNode model = client.getJson("/v1/models/" + encodeUriPart(name));
+        List<String> lines = new ArrayList<>();
+        lines.add(formatLine("Model", "%s (%s)", model, "name", "priority"));
+        lines.add(formatLine("Limit", "%s: %s", model, "limit", "explanation"));
+        lines.add(formatLine("Replicas", "%s desired, %s ready (%s pinned, %s elastic, %s standby), %s loading",
+                model.path("replicas"), "desired", "ready", "pinned", "elastic", "standby", "loading"));
+        lines.add(formatLine("Reserve", "%s of %s replicas and %s of %s slots ready",
+                model.path("reserve"), "ready_replicas", "replicas", "ready_slots", "slots"));
+        JsonNode traffic = model.path("traffic");
+        lines.add(formatLine("Traffic", "%s/s offered, quota %s/s, service time %s ms", traffic, "offered_rate", "quota_rate", "service_millis"));
+        lines.add(formatLine("No result", "%s/s quota, %s/s capacity, %s/s loading, %s/s fallback",
+                traffic, "quota_refusal_rate", "capacity_refusal_rate", "loading_refusal_rate", "fallback_rate"));
+        lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
+        JsonNode rollout = model.path("rollout");
+        lines.add(formatLine("Rollout", rollout.path("reason").asString().isEmpty() ? "%s" : "%s: %s", rollout, "phase", "reason"));
+        for (JsonNode digest : model.path("digests")) {
+            boolean active = digest.path("digest").equals(rollout.path("active_digest"));
+            lines.add(formatLine(active ? "Active" : "Approved", "%s, %s ready, %s loading", digest, "digest", "ready", "loading"));
+        }
+        JsonNode failure = model.path("last_failure");
+        lines.add(formatLine("Last error", failure.isObject() ? "%s on %s, %s s ago: %s" : "none", failure, "cause", "worker", "age_seconds", "message"));
+        printResult(model, String.join("\n", lines));
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static String formatLine(String label, String format, JsonNode object, String... keys) {
+        Object[] values = Stream.of(keys)
+                .map(object::path)
+                .map(value -> value.isFloatingPointNumber()
+                        ? String.format(Locale.ROOT, "%.2f", value.asDouble()).replaceFirst("\\.?0+$", "")
+                        : EventsCommand.removeControls(value.asString("")))
+                .toArray();
+        return "%-12s".formatted(label + ":") + format.formatted(values);
+    }
+}

@@ -1,0 +1,100 @@
+package com.dinvale.modelpool.cli.status;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.cli.admin.AdminCommand;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** Shows the cluster. */
+@Command(name = "status", description = "Show the leader, the workers and each model's replicas and traffic.")
+public final class StatusCommand extends AdminCommand {
+    private static final int MAX_ROW_COUNT = 30;
+    private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+    @Option(names = "--watch", description = "Print the status every second, until interrupted.")
+    boolean watch;
+
+    @Option(names = "--all", description = "List every model, not only the " + MAX_ROW_COUNT + " most notable.")
+    boolean all;
+
+    @Override
+    protected void runCommand(AdminClient client) {
+        if (!watch) {
+            printStatus(client);
+            return;
+        }
+        // The loop ends when the reader of the output has gone.
+        while (!System.out.checkError()) {
+            try {
+                printStatus(client);
+            } catch (OperationFailedException e) {
+                System.err.println("modelpool: " + e.getMessage());
+            }
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+        }
+    }
+
+    private void printStatus(AdminClient client) {
+        JsonNode status = client.getJson("/v1/status");
+        if (json) {
+            printResult(status, "");
+            return;
+        }
+        List<JsonNode> models = client.getJson("/v1/models").path("models").valueStream()
+                .sorted(Comparator.comparing((JsonNode model) -> !needsAttention(model))
+                        .thenComparing(model -> !model.path("priority").asString().equals("critical"))
+                        .thenComparingDouble(model -> -model.at("/traffic/offered_rate").asDouble())
+                        .thenComparing(model -> model.path("name").asString()))
+                .toList();
+        if (watch && System.console() != null && System.console().isTerminal()) {
+            System.out.print(CLEAR_SCREEN);
+        }
+        System.out.println(formatSummary(status, models.size()));
+        ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+        models.stream().limit(all ? models.size() : MAX_ROW_COUNT).forEach(model -> rows.addObject()
+                .put("model", model.path("name").asString())
+                .put("priority", model.path("priority").asString())
+                .put("ready", model.at("/replicas/ready").asInt())
+                .put("desired", model.at("/replicas/desired").asInt())
+                .put("loading", model.at("/replicas/loading").asInt())
+                .put("pinned", model.at("/reserve/ready_replicas").asInt() + "/" + model.at("/reserve/replicas").asInt())
+                .put("offered/s", Math.round(model.at("/traffic/offered_rate").asDouble()))
+                .put("limit", model.path("limit").asString())
+                .put("rollout", model.at("/rollout/blocked").asBoolean() ? "blocked" : model.at("/rollout/phase").asString()));
+        if (!rows.isEmpty()) {
+            System.out.println();
+            printTable(rows.objectNode().set("rows", rows), "rows", "model", "priority", "ready", "desired", "loading", "pinned", "offered/s", "limit", "rollout");
+        }
+        if (rows.size() < models.size()) {
+            System.out.println("and " + (models.size() - rows.size()) + " more models; --all lists them");
+        }
+    }
+
+    private static boolean needsAttention(JsonNode model) {
+        return !model.path("limit").asString().equals("none")
+                || !model.at("/rollout/phase").asString().equals("complete")
+                || model.at("/reserve/ready_replicas").asInt() < model.at("/reserve/replicas").asInt();
+    }
+
+    private static String formatSummary(JsonNode status, int modelCount) {
+        long revision = status.path("revision").asLong();
+        List<JsonNode> live = status.path("workers").valueStream().filter(worker -> worker.path("live").asBoolean()).toList();
+        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s".formatted(
+                status.path("leader").asString(),
+                revision,
+                status.path("settled").asBoolean() ? "settled" : "not settled",
+                live.size(),
+                status.path("workers").size() - live.size(),
+                live.stream().filter(worker -> worker.path("cordoned").asBoolean()).count(),
+                live.stream().filter(worker -> worker.path("revision").asLong() < revision).count(),
+                modelCount);
+    }
+}

@@ -1,0 +1,81 @@
+package com.dinvale.modelpool.cli.status;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.cli.admin.AdminCommand;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** Lists workers and removes dead ones. */
+@Command(
+        name = "workers",
+        description = "List the workers, or remove dead ones.",
+        subcommands = {WorkersCommand.ListWorkers.class, WorkersCommand.Remove.class})
+public final class WorkersCommand {
+    private static JsonNode fetchWorkers(AdminClient client) {
+        return client.getJson("/v1/status").path("workers");
+    }
+
+    @Command(name = "list", description = "List the workers with their replicas.")
+    static final class ListWorkers extends AdminCommand {
+        @Override
+        protected void runCommand(AdminClient client) {
+            JsonNode workers = fetchWorkers(client);
+            if (json) {
+                printResult(Map.of("workers", workers), "");
+                return;
+            }
+            ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+            workers.forEach(worker -> rows.addObject()
+                    .put("id", worker.path("id").asString())
+                    .put("state", formatState(worker))
+                    .put("zone", worker.path("zone").asString())
+                    .put("revision", worker.path("revision").asLong())
+                    .put("replicas", worker.path("replicas").valueStream().map(ListWorkers::formatReplica).collect(Collectors.joining(", "))));
+            printTable(rows.objectNode().set("rows", rows), "rows", "id", "state", "zone", "revision", "replicas");
+        }
+
+        private static String formatState(JsonNode worker) {
+            return (worker.path("live").asBoolean() ? "live" : "lost")
+                    + (worker.path("cordoned").asBoolean() ? ",cordoned" : "")
+                    + (worker.path("terminating").asBoolean() ? ",terminating" : "");
+        }
+
+        private static String formatReplica(JsonNode replica) {
+            String state = replica.path("state").asString();
+            return replica.path("model").asString() + " (" + replica.path("class").asString() + (state.equals("ready") ? "" : ", " + state) + ")";
+        }
+    }
+
+    @Command(name = "remove", description = "Forget lost workers and their cordons. One that starts again joins as a new worker.")
+    static final class Remove extends AdminCommand {
+        @Parameters(paramLabel = "WORKER", arity = "0..*")
+        List<String> ids = new ArrayList<>();
+
+        @Option(names = "--lost", description = "Remove every lost worker.")
+        boolean lost;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            if (ids.isEmpty() != lost) {
+                throw new InvalidInputException("give either worker ids or --lost");
+            }
+            List<String> removed = lost
+                    ? fetchWorkers(client).valueStream()
+                            .filter(worker -> !worker.path("live").asBoolean())
+                            .map(worker -> worker.path("id").asString())
+                            .toList()
+                    : ids;
+            removed.forEach(id -> client.sendRequest("DELETE", "/v1/workers/" + encodeUriPart(id), null).requireSuccess());
+            printResult(Map.of("removed", removed), removed.isEmpty() ? "no worker is lost" : "removed " + String.join(", ", removed));
+        }
+    }
+}

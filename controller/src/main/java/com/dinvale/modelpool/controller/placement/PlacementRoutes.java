@@ -1,0 +1,147 @@
+package com.dinvale.modelpool.controller.placement;
+
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.controller.LeaderContext;
+import com.dinvale.modelpool.controller.admin.AdminException;
+import com.dinvale.modelpool.controller.admin.AdminRequest;
+import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.core.placement.ClusterInspector;
+import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
+import com.dinvale.modelpool.core.placement.ModelView;
+import com.dinvale.modelpool.core.placement.PlacementEvent;
+import com.dinvale.modelpool.core.placement.Planner;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The admin routes for status, models, events and workers. */
+final class PlacementRoutes {
+    private final LeaderContext context;
+    private final Planner planner;
+    private final ClusterInspector inspector;
+    private final Consumer<String> workerRemover;
+
+    /** {@code workerRemover} forgets the lost worker with that id. */
+    PlacementRoutes(LeaderContext context, Planner planner, Consumer<String> workerRemover) {
+        this.context = context;
+        this.planner = planner;
+        this.workerRemover = workerRemover;
+        inspector = planner.createInspector();
+    }
+
+    void registerRoutes(AdminRoutes routes) {
+        addQuery(routes, "/v1/status", request -> getStatus());
+        addQuery(routes, "/v1/models", request -> Map.of("models", inspector.listModels()));
+        addQuery(routes, "/v1/models/{name}", request -> describeModel(request.getParameter("name")));
+        addQuery(routes, "/v1/events", request -> EventQuery.queryEvents(planner.getEvents(), context.getTerm(), getOrigin(), request));
+        addQuery(routes, "/v1/workers/{id}", request -> PlacementJson.createWorker(getWorker(request.getParameter("id"))));
+        routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
+        routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
+        routes.addRoute("DELETE", "/v1/workers/{id}", this::removeWorker);
+    }
+
+    private static void addQuery(AdminRoutes routes, String pattern, Function<AdminRequest, Object> query) {
+        routes.addRoute("GET", pattern, request -> CompletableFuture.completedFuture(query.apply(request)));
+    }
+
+    private Instant getOrigin() {
+        return Instant.now().minusNanos(context.getScheduler().getNanos());
+    }
+
+    private ObjectNode getStatus() {
+        return PlacementJson.createObject()
+                .put("revision", context.getPolicy().getRevision())
+                .put("leader", context.getLeaderId())
+                .put("settled", planner.isSettled())
+                .set("workers", PlacementJson.createWorkers(inspector.listWorkers()));
+    }
+
+    private ModelView describeModel(String name) {
+        ModelView model = inspector.findModel(name);
+        if (model == null) {
+            throw new AdminException(404, "the pool has no model named '" + name + "'");
+        }
+        return model;
+    }
+
+    private WorkerView getWorker(String id) {
+        WorkerView worker = inspector.findWorker(id);
+        if (worker == null) {
+            requireDiscovered();
+            throw new AdminException(404, "the leader knows no worker with id '" + id + "'");
+        }
+        return worker;
+    }
+
+    private void requireDiscovered() {
+        if (planner.isDiscovering()) {
+            throw new AdminException(503, "the leader is new and still waits for its workers; try again in a few seconds");
+        }
+    }
+
+    private CompletableFuture<?> drainWorker(AdminRequest request) {
+        String id = getWorker(request.getParameter("id")).id();
+        requireDiscovered();
+        return context.updatePolicy(request.author(), "drain " + id, policy -> addCordon(policy, id))
+                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+    }
+
+    /** Runs inside the serialized change, so that concurrent drains cannot count on the same room. */
+    private Policy addCordon(Policy policy, String id) {
+        Set<String> cordoned = new HashSet<>(policy.getCordonedWorkersList());
+        if (!cordoned.add(id)) {
+            return policy;
+        }
+        String brokenReserve = inspector.findBrokenReserve(cordoned);
+        if (brokenReserve != null) {
+            throw new AdminException(409, "draining " + id + " would break a reserve: " + brokenReserve);
+        }
+        return policy.toBuilder().addCordonedWorkers(id).build();
+    }
+
+    private CompletableFuture<?> uncordonWorker(AdminRequest request) {
+        String id = request.getParameter("id");
+        requireKnown(id);
+        return removeCordon(request.author(), "uncordon " + id, id);
+    }
+
+    private CompletableFuture<?> removeWorker(AdminRequest request) {
+        String id = request.getParameter("id");
+        requireKnown(id);
+        WorkerView worker = inspector.findWorker(id);
+        if (worker != null && worker.live()) {
+            throw new AdminException(409, "worker " + id + " is live; drain and stop it first");
+        }
+        workerRemover.accept(id);
+        return removeCordon(request.author(), "remove worker " + id, id);
+    }
+
+    /** A cordon outlives the leader that knew its worker. */
+    private void requireKnown(String id) {
+        if (!context.getPolicy().getPolicy().getCordonedWorkersList().contains(id)) {
+            getWorker(id);
+        }
+    }
+
+    private CompletableFuture<?> removeCordon(String author, String summary, String id) {
+        return context.updatePolicy(
+                        author,
+                        summary,
+                        policy -> policy.getCordonedWorkersList().contains(id)
+                                ? policy.toBuilder()
+                                        .clearCordonedWorkers()
+                                        .addAllCordonedWorkers(policy.getCordonedWorkersList().stream()
+                                                .filter(other -> !other.equals(id))
+                                                .toList())
+                                        .build()
+                                : policy)
+                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+    }
+}
