@@ -1,16 +1,27 @@
 package com.dinvale.modelpool.core.placement;
 
-import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.ModelDemand; import java.util.LinkedHashMap; import java.util.Map;
 
 /** One model's offered rate, from the reports of all gateways. It follows a surge at once, and ignores Poisson noise. */
 final class DemandEstimator {
     /** A model without a request for this long has no demand. */
     static final long IDLE_NANOS = 5_000_000_000L;
 
-    private static final double FAST_SECONDS = 0.1;
-    private static final double SIGNIFICANT_DEVIATIONS = 3;
+    private static final double REPORT_SECONDS = 0.05;
 
-    private final DecayingRate fast = new DecayingRate(FAST_SECONDS);
+/** A gateway that has not listed the model for this long has no traffic for it. */
+private static final long REPORT_EXPIRY_NANOS = 120_000_000;
+
+private static final double SIGNIFICANT_DEVIATIONS = 3;
+
+/** The rate of a gateway's last report, and the lower of that and the rate of the report before it. */
+private record GatewaySample(double rate, double sustainedRate, long nanos) {}
+
+private final Map<String, GatewaySample> samplesByGateway = new LinkedHashMap<>();
+
+/** As {@link #offered}, but raised at once by a surge. */
+private final DecayingRate estimate = new DecayingRate(2);
+
     final DecayingRate offered = new DecayingRate(2);
     final DecayingRate popularity = new DecayingRate(60);
     final DecayingRate quotaRefusals = new DecayingRate(2);
@@ -25,9 +36,14 @@ final class DemandEstimator {
     private boolean requested;
     private long lastRequestNanos;
 
-    void recordDemand(ModelDemand demand, long intervalNanos, long nowNanos) {
-        // The requests of a long interval, such as a gateway's pause, did not arrive within the fast window.
-        fast.addCount(demand.getOfferedCount() * Math.min(1, 0.06e9 / Math.max(1, intervalNanos)), nowNanos);
+    void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
+        // A surge must last for two reports. One burst does not count, nor does the backlog of a paused gateway.
+double rate = demand.getOfferedCount() / Math.max(intervalNanos / 1e9, REPORT_SECONDS / 2);
+GatewaySample previous = samplesByGateway.get(gatewayId);
+boolean consecutive = previous != null && nowNanos - previous.nanos() < REPORT_EXPIRY_NANOS;
+double sustainedRate = previous != null && consecutive ? Math.min(rate, previous.rate()) : 0;
+samplesByGateway.put(gatewayId, new GatewaySample(rate, sustainedRate, nowNanos));
+estimate.addCount(demand.getOfferedCount(), nowNanos);
         offered.addCount(demand.getOfferedCount(), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
         quotaRefusals.addCount(demand.getQuotaRefusalCount(), nowNanos);
@@ -46,15 +62,19 @@ final class DemandEstimator {
         return requested && nowNanos - lastRequestNanos < nanos;
     }
 
-    /** Returns the mean of the last seconds, or the lower confidence bound of the last 100 ms if that is higher. */
+    /** Returns the mean of the last seconds, or the rate of the last 100 ms if that is significantly higher. */
     double estimateRate(long nowNanos) {
         if (!wasRequestedWithin(IDLE_NANOS, nowNanos)) {
             return 0;
         }
-        // Reports arrive in steps, so the fast rate is up to a quarter above its mean just after them.
-        double recent = 0.8 * fast.getRate(nowNanos);
-        double bound = recent - SIGNIFICANT_DEVIATIONS * Math.sqrt(recent / (2 * FAST_SECONDS));
-        return Math.max(0.01, Math.max(offered.getRate(nowNanos), bound));
+        samplesByGateway.values().removeIf(sample -> nowNanos - sample.nanos() >= REPORT_EXPIRY_NANOS);
+double recent = 0;
+for (GatewaySample sample : samplesByGateway.values()) { recent += sample.sustainedRate(); }
+double mean = estimate.getRate(nowNanos);
+if (recent - mean > SIGNIFICANT_DEVIATIONS * Math.sqrt(Math.max(mean, 1 / REPORT_SECONDS) / (2 * REPORT_SECONDS))) {
+estimate.setRate(recent, nowNanos);
+return recent; }
+return Math.max(0.01, mean);
     }
 
     /** Events per second, weighted exponentially by age. */
@@ -69,10 +89,10 @@ final class DemandEstimator {
 
         void addCount(double count, long nowNanos) {
             if (count > 0) {
-                rate = getRate(nowNanos) + count / timeConstantSeconds;
-                updatedNanos = nowNanos;
-            }
-        }
+                setRate(getRate(nowNanos) + count / timeConstantSeconds, nowNanos); } }
+
+void setRate(double next, long nowNanos) { rate = next; updatedNanos = nowNanos; }
+
 
         double getRate(long nowNanos) {
             return rate == 0 ? 0 : rate * StrictMath.exp((updatedNanos - nowNanos) / 1e9 / timeConstantSeconds);

@@ -149,10 +149,7 @@ final class ElasticPlanner {
 
     /** Demotes the replicas that the peak of the last period did not need. They stay loaded until they are displaced. */
     private void scaleIn(ModelState model) {
-        if (cluster.getNanos() - model.scaleInNanos < DemandEstimator.IDLE_NANOS && model.peakSlots > 0) {
-            return;
-        }
-        double keptSlots = SCALE_IN_MARGIN * model.peakSlots;
+        if (cluster.getNanos() - model.scaleInNanos < DemandEstimator.IDLE_NANOS && model.busySlots > 0) { return; } double keptSlots = model.busySlots == 0 ? 0 : SCALE_IN_MARGIN * model.peakSlots;
         model.scaleInNanos = cluster.getNanos();
         model.peakSlots = model.requiredSlots;
         List<Replica> elastic = model.selectReplicas(replica ->
@@ -189,7 +186,7 @@ final class ElasticPlanner {
                 .anyMatch(replica -> (!replica.isReady() && !replica.isStandby() && replica.worker.isResponsive())
                         || (replica.isReady()
                                 && !replica.retiring
-                                && nowNanos - replica.readyNanos < ReservePlanner.HANDOVER_NANOS));
+                                && nowNanos - replica.readyNanos < Replica.HANDOVER_NANOS));
         boolean failing = model.isFailingToLoad();
         boolean otherServes = model.replicas.stream()
                 .anyMatch(replica ->
@@ -220,23 +217,10 @@ final class ElasticPlanner {
         if (model.replicas.stream().allMatch(model::isOutdated) && cluster.getNanos() - model.elasticRetryNanos >= 0) {
             ReplicaRequest request = new ReplicaRequest(
                     model, model.rollout.activeDigest, ReplicaClass.ELASTIC, 0, ReplicaRequest.Mode.SUCCEED, "rollout");
-            model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null;
+            model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null && !model.isFailingToLoad();
             if (model.rollout.blocked) {
                 model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
-                if ((model.replicas.size() > 1 || model.busySlots == 0) && !model.isFailingToLoad()) {
-                    model.replicas.stream()
-                            .filter(replica -> replica.worker.isAssignable() && !replica.isPinned())
-                            
-                            .findFirst()
-                            .ifPresent(replica -> {
-                                cluster.evictReplica(
-                                        replica, Eviction.Cause.REPLACED, "to make room for " + request.digest());
-                                placer.startSearch(request, 1, 1).placeReplica(0);
-                            });
-                }
-            }
-        }
-    }
+}}}
 
     private void evictExcess(ModelState model) {
         int excessCount = model.countReplicas(

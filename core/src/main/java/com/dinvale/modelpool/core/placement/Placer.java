@@ -144,7 +144,8 @@ final class Placer {
             ModelState model = request.model();
             for (Replica victim : candidate.victims()) {
                 victim.model.residentSlots *= 1 - 1.0 / victim.model.replicas.size();
-                cluster.evictReplica(victim, Eviction.Cause.DISPLACED, "for a replica of " + model.name);
+                Eviction.Cause cause = victim.model == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
+cluster.evictReplica(victim, cause, "for a replica of " + model.name);
             }
             double slots = candidate.inheritsReserve() ? 0 : requestedSlots;
             if (model.isCritical() && slots > 0 && limitReserve(worker, model, slots) == 0) {

@@ -108,7 +108,7 @@ public final class Planner {
         for (ModelDemand demand : report.getModelsList()) {
             ModelState model = cluster.modelsByName.get(demand.getModel());
             if (model != null) {
-                model.demand.recordDemand(demand, report.getIntervalNanos(), cluster.getNanos());
+                model.demand.recordDemand(gatewayId, demand, report.getIntervalNanos(), cluster.getNanos());
                 demand.getDigestsList().forEach(model.rollout::recordOutcomes);
                 if (demand.getServiceNanos() > 0) {
                     // One report moves the estimate by a bounded step, so a stalled request sets off no loads.

@@ -3,10 +3,10 @@ package com.dinvale.modelpool.core.placement;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import java.util.Comparator;
-import java.util.List;
+import java.util.List; import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each model's pinned replicas and reserved slots whole. It releases one only when the others suffice. */
+/** Keeps each model's pinned replicas and reserved slots whole, and moves them to its target digest. */
 final class ReservePlanner {
     private static final long RETRY_NANOS = 200_000_000;
     private static final long DEFRAGMENTATION_PERIOD_NANOS = 2_000_000_000;
@@ -16,18 +16,17 @@ final class ReservePlanner {
 
     private static final long MIN_SILENCE_NANOS = 1_350_000_000;
 
-    /** Gateways have learned of a ready replica by then. */
-    static final long HANDOVER_NANOS = 200_000_000;
+    
 
     static final double TOLERANCE = 1e-6;
 
     private final ClusterState cluster;
-    private final Placer placer;
+    private final Placer placer; private final ReserveReleaser releaser;
     private long nextDefragmentationNanos;
 
     ReservePlanner(ClusterState cluster, Placer placer) {
         this.cluster = cluster;
-        this.placer = placer;
+        this.placer = placer; releaser = new ReserveReleaser(cluster);
         nextDefragmentationNanos = cluster.getNanos();
     }
 
@@ -40,8 +39,9 @@ final class ReservePlanner {
     }
 
     static boolean isWhole(ModelState model, List<Replica> pinned) {
-        return pinned.size() >= model.getReserveReplicas() && sumSlots(pinned) >= model.getReserveSlots() - TOLERANCE;
-    }
+        return isWhole(model, pinned.size(), sumSlots(pinned)); }
+
+private static boolean isWhole(ModelState model, int count, double slots) { return count >= model.getReserveReplicas() && slots >= model.getReserveSlots() - TOLERANCE; }
 
     /**
      * Returns for how long a silent worker's replicas are waited for before others are loaded. A critical model waits
@@ -90,8 +90,7 @@ final class ReservePlanner {
             return;
         }
         convertReserves(model);
-        releaseReplicas(model);
-        trimSlots(model);
+        releaser.releaseReplicas(model); releaser.trimSlots(model);
         if (cluster.getNanos() - model.reserveRetryNanos < 0) {
             model.reserveIncomplete = true;
             return;
@@ -117,7 +116,7 @@ final class ReservePlanner {
         }
     }
 
-    private static List<Replica> selectStaying(ModelState model, long silenceLimit) {
+    static List<Replica> selectStaying(ModelState model, long silenceLimit) {
         return model.selectReplicas(
                 replica -> replica.isPinned() && !replica.isLeaving() && replica.worker.silentNanos < silenceLimit);
     }
@@ -139,7 +138,7 @@ final class ReservePlanner {
             return true;
         }
         int count = model.getReserveReplicas();
-        addReplicas(model, pinned, model.rollout.getSafeDigest(), mode, count, "reserve");
+        addReplicas(model, pinned, mode, count);
         if (mode == ReplicaRequest.Mode.PROMOTE) {
             return false;
         }
@@ -147,7 +146,7 @@ final class ReservePlanner {
         if (pinned.size() < count) {
             makeRoom(model, count - pinned.size());
         } else if (!isWhole(model, pinned)) {
-            addReplicas(model, pinned, model.rollout.getSafeDigest(), mode, model.getMaxReplicas(), "reserve");
+            addReplicas(model, pinned, mode, model.getMaxReplicas());
         }
         return isWhole(model, pinned);
     }
@@ -156,20 +155,17 @@ final class ReservePlanner {
     private void addReplicas(
             ModelState model,
             List<Replica> pinned,
-            String digest,
-            ReplicaRequest.Mode mode,
-            int maxCount,
-            String cause) {
+            ReplicaRequest.Mode mode, int maxCount) {
         if (pinned.size() >= maxCount) {
             return;
         }
         double slots = sumSlots(pinned);
         int reserveCount = model.getReserveReplicas();
         double slotsPerReplica = computeSlotsPerReplica(model, pinned.size(), slots);
-        ReplicaRequest request = new ReplicaRequest(model, digest, ReplicaClass.PINNED, slotsPerReplica, mode, cause);
+        ReplicaRequest request = new ReplicaRequest(model, model.rollout.getSafeDigest(), ReplicaClass.PINNED, slotsPerReplica, mode, "reserve");
         Placer.Search search = placer.startSearch(request, maxCount - pinned.size(), Integer.MAX_VALUE);
         while (pinned.size() < maxCount
-                && (pinned.size() < reserveCount || slots < model.getReserveSlots() - TOLERANCE)) {
+                && !isWhole(model, pinned.size(), slots)) {
             boolean extra = pinned.size() >= reserveCount;
             if (extra && !hasReservableSlots(model)) {
                 return;
@@ -180,7 +176,7 @@ final class ReservePlanner {
                 return;
             }
             pinned.add(replica);
-            slots += mode == ReplicaRequest.Mode.SUCCEED ? requestedSlots : replica.reservedSlots;
+            slots += replica.reservedSlots;
         }
     }
 
@@ -195,7 +191,7 @@ final class ReservePlanner {
     /** Spreads the slots that are still missing over the replicas in {@code pinned}. */
     private void addSlots(ModelState model, List<Replica> pinned) {
         double missingSlots = model.getReserveSlots() - sumSlots(pinned);
-        List<Replica> growing = model.selectReplicas(replica -> false);
+        List<Replica> growing = new ArrayList<>();
         pinned.stream().filter(replica -> replica.worker.isAssignable()).forEach(growing::add);
         growing.sort(Comparator.comparingDouble(replica -> replica.reservedSlots));
         while (missingSlots > TOLERANCE && !growing.isEmpty()) {
@@ -238,175 +234,23 @@ final class ReservePlanner {
         }
     }
 
-    /** Loads the next batch of the target digest. Returns false if it has no room. */
-    private boolean startSuccessors(ModelState model, long silenceLimit) {
-        List<Replica> current = selectStaying(model, silenceLimit);
-        int stayingCount = current.size();
-        current.removeIf(model::isOutdated);
-        int outdatedCount = stayingCount - current.size();
-        if (outdatedCount == 0) {
-            return true;
-        }
-        int reserveCount = model.getReserveReplicas();
-        int surplusCount = Math.max(0, stayingCount - reserveCount);
-        int maxCount = model.rollout.isCanaryPending()
-                ? Math.ceilDiv(reserveCount, 20)
-                : current.size() + Math.ceilDiv(reserveCount, 2) - surplusCount;
-        boolean slotsMissing = current.size() >= reserveCount && !isWhole(model, current);
-        if (slotsMissing && !model.rollout.isCanaryPending() && current.stream().allMatch(Replica::isReady)) {
-            addSlots(model, current);
-            maxCount = current.size() + 1;
-        } else {
-            maxCount = Math.min(maxCount, reserveCount);
-        }
-        int countBefore = current.size();
-        if (countBefore >= maxCount || isWhole(model, current)) {
-            return true;
-        }
-        String digest = model.rollout.getTargetDigest();
-        addReplicas(model, current, digest, ReplicaRequest.Mode.SUCCEED, maxCount, "rollout");
-        return current.size() > countBefore || !current.stream().allMatch(Replica::isReady);
-    }
-
-    private static @Nullable Replica findSuccessor(Replica replica) {
-        for (Replica other : replica.worker.replicas) {
-            if (other != replica
-                    && other.model == replica.model
-                    && other.isPinned()
-                    && !other.model.isOutdated(other)) {
-                return other;
-            }
-        }
-        return null;
-    }
-
-    private boolean isEstablished(Replica replica) {
-        ModelState model = replica.model;
-        boolean unproven = model.rollout.isCanaryPending() && !model.isOutdated(replica);
-        return replica.isServing() && !unproven && cluster.getNanos() - replica.readyNanos >= HANDOVER_NANOS;
-    }
-
-    private static boolean isReplaced(Replica replica) {
-        return replica.isLeaving() || (replica.model.isOutdated(replica) && !replica.model.rollout.isCanaryPending());
-    }
-
-    /** Evicts or demotes the pinned replicas without which the established ones are still a whole reserve. */
-    private void releaseReplicas(ModelState model) {
-        List<Replica> pinned = model.selectReplicas(Replica::isPinned);
-        if (pinned.size() <= model.getReserveReplicas() && pinned.stream().noneMatch(Replica::isLeaving)) {
-            return;
-        }
-        // Nothing but time establishes a replica that has just become ready.
-        model.reserveChanged |= pinned.stream().anyMatch(replica -> replica.isServing() && !isEstablished(replica));
-        for (Replica replica : pinned) {
-            Replica successor = model.isOutdated(replica) ? findSuccessor(replica) : null;
-            if (successor != null && isEstablished(successor) && replica.worker.isAssignable()) {
-                double slots = successor.reservedSlots + replica.reservedSlots;
-                cluster.evictReplica(
-                        replica, Eviction.Cause.REPLACED, "by " + successor.digest + " on the same worker");
-                cluster.assignReplica(successor, ReplicaClass.PINNED, slots);
-            } else if (isReplaced(replica)
-                    && !replica.isReady()
-                    && successor == null
-                    && replica.worker.isAssignable()
-                    && (replica.isLeaving() || model.rollout.getPhase() == Rollout.Phase.HALTED)) {
-                cluster.evictReplica(replica, Eviction.Cause.REPLACED, "before it was ready");
-            }
-        }
-        // A successor that waits beside its predecessor does not stand in for any other replica.
-        pinned = model.selectReplicas(replica -> replica.isPinned() && !isBesidePredecessor(replica));
-        List<Replica> established = model.selectReplicas(replica -> false);
-        pinned.stream().filter(this::isEstablished).forEach(established::add);
-        releaseEstablished(model, established);
-        cancelSurplusLoads(model);
-    }
-
-    private static boolean isBesidePredecessor(Replica replica) {
-        return !replica.model.isOutdated(replica)
-                && replica.worker.replicas.stream()
-                        .anyMatch(other -> other != replica && other.model == replica.model && other.isPinned());
-    }
-
-    private void releaseEstablished(ModelState model, List<Replica> established) {
-        int count = established.size();
-        double slots = sumSlots(established);
-        if (count <= model.getReserveReplicas()) {
-            return;
-        }
-        boolean replacementPending = established.stream().anyMatch(ReservePlanner::isReplaced);
-        // Gateways may still have ejected a worker that has just returned, so its replicas go first.
-        established.sort(Comparator.comparing((Replica replica) -> !replica.isLeaving())
-                .thenComparingDouble(replica -> replica.reservedSlots > 0 ? 1 : 0)
-                .thenComparingLong(replica -> cluster.getNanos() - replica.worker.responsiveSinceNanos));
-        for (Replica replica : established) {
-            if (count <= model.getReserveReplicas()
-                    || slots - replica.reservedSlots < Math.min(slots, model.getReserveSlots()) - TOLERANCE
-                    || !replica.worker.isAssignable()
-                    || replacementPending != isReplaced(replica)
-                    || (findSuccessor(replica) != null && !replica.isLeaving())) {
-                continue;
-            }
-            count--;
-            slots -= replica.reservedSlots;
-            if (replacementPending) {
-                String message = replica.isLeaving()
-                        ? "by a replica on another worker"
-                        : "by " + model.rollout.getTargetDigest();
-                cluster.evictReplica(replica, Eviction.Cause.REPLACED, message);
-            } else {
-                cluster.assignReplica(replica, ReplicaClass.ELASTIC, 0);
-            }
-        }
-    }
-
-    /** Cancels the loads that were started for a worker that has since returned. */
-    private void cancelSurplusLoads(ModelState model) {
-        List<Replica> pinned = selectStaying(model, WorkerState.SUSPECT_NANOS);
-        if (pinned.stream().anyMatch(model::isOutdated)) {
-            return;
-        }
-        int count = pinned.size();
-        double slots = sumSlots(pinned);
-        for (Replica replica : pinned.reversed()) {
-            if (!replica.isReady()
-                    && replica.worker.isAssignable()
-                    && count > model.getReserveReplicas()
-                    && slots - replica.reservedSlots >= model.getReserveSlots() - TOLERANCE) {
-                count--;
-                slots -= replica.reservedSlots;
-                cluster.evictReplica(replica, Eviction.Cause.SCALED_IN, "the reserve is whole without this load");
-            }
-        }
-    }
-
-    /** Returns the slots that the ready replicas hold beyond the reserve, taking from the largest holders. */
-    private void trimSlots(ModelState model) {
-        List<Replica> holders = model.selectReplicas(
-                replica -> replica.reservedSlots > 0 && replica.isServing() && replica.worker.isAssignable());
-        double excess = sumSlots(holders) - model.getReserveSlots();
-        if (excess <= TOLERANCE) {
-            return;
-        }
-        boolean releasePending = holders.size() > model.getReserveReplicas()
-                && model.replicas.stream()
-                        .anyMatch(replica -> replica.isPinned()
-                                && (replica.isLeaving() || model.isOutdated(replica) || !isEstablished(replica)));
-        if (releasePending) {
-            return;
-        }
-        holders.sort(Comparator.comparingDouble(replica -> -replica.reservedSlots));
-        double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
-        double[] floors = model.isCritical()
-                ? new double[] {Math.ceil(evenSlots), Math.floor(evenSlots), 0}
-                : new double[] {evenSlots, 0};
-        for (double floor : floors) {
-            for (Replica replica : floor == 0 ? holders.reversed() : holders) {
-                double removed = Math.min(excess, replica.reservedSlots - floor);
-                if (removed > TOLERANCE) {
-                    cluster.assignReplica(replica, replica.replicaClass, replica.reservedSlots - removed);
-                    excess -= removed;
-                }
-            }
-        }
-    }
+/** Loads the next batch of the target digest: a twentieth as canaries, then half at a time. Returns false without room. */
+private boolean startSuccessors(ModelState model, long silenceLimit) {
+List<Replica> staying = selectStaying(model, silenceLimit);
+int outdatedCount = 0; int pendingCount = 0; double currentSlots = 0; double largestSlots = 0;
+for (Replica replica : staying) {
+ if (model.isOutdated(replica)) { outdatedCount++; largestSlots = Math.max(largestSlots, replica.reservedSlots); }
+ else { Replica predecessor = replica.findPredecessor();
+   currentSlots += replica.reservedSlots + (predecessor == null ? 0 : predecessor.reservedSlots);
+   pendingCount += replica.isEstablished(cluster.getNanos()) ? 0 : 1; } }
+int currentCount = staying.size() - outdatedCount;
+int batchSize = Math.ceilDiv(model.getReserveReplicas(), model.rollout.isCanaryPending() ? 20 : 2);
+int count = Math.min(batchSize, outdatedCount) - pendingCount;
+if (count <= 0 || isWhole(model, currentCount, currentSlots)) { return true; }
+double slots = Math.min(largestSlots, computeSlotsPerReplica(model, currentCount, currentSlots));
+ReplicaRequest request = new ReplicaRequest(model, model.rollout.getTargetDigest(), ReplicaClass.PINNED, slots, ReplicaRequest.Mode.SUCCEED, "rollout");
+Placer.Search search = placer.startSearch(request, count, Integer.MAX_VALUE);
+int placedCount = 0;
+while (placedCount < count && !isWhole(model, currentCount + placedCount, currentSlots + placedCount * slots) && search.placeReplica(slots) != null) { placedCount++; }
+return placedCount + pendingCount > 0 || model.isFailingToLoad(); }
 }

@@ -1,0 +1,52 @@
+package com.dinvale.modelpool.core.placement;
+
+import static com.dinvale.modelpool.core.placement.LedgerPool.INVOICE;
+import static com.dinvale.modelpool.core.placement.LedgerPool.RECEIPT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Times planning rounds in real time while a simulated pool starts, surges, loses a tenth of its workers, rolls out a
+ * digest and changes its leader. Arguments: the scale (10 is 4,000 workers), the number of small models, and their
+ * pinned replicas.
+ */
+final class PlannerBenchmark {
+    private final List<Long> roundNanos = new ArrayList<>();
+
+    private PlannerBenchmark() {}
+
+    public static void main(String[] arguments) {
+        double scale = Double.parseDouble(arguments[0]);
+        LedgerPool ledger = new LedgerPool(1, scale, Integer.parseInt(arguments[1]));
+        int pinnedCount = Integer.parseInt(arguments[2]);
+        ledger.smallModels.forEach(model -> model.setReserveReplicas(pinnedCount).setReserveSlots(pinnedCount / 4.0).setStandbyReplicas(pinnedCount == 0 ? 0 : 15));
+        SimulatedPool pool = ledger.pool;
+        PlannerBenchmark benchmark = new PlannerBenchmark();
+        pool.roundListener = benchmark.roundNanos::add;
+        benchmark.timePhase("start", pool, 0, () -> ledger.start(500, pinnedCount == 0 ? 1.5 : 1.1));
+        benchmark.timePhase("steady", pool, 10, () -> {});
+        benchmark.timePhase("surge", pool, 8, () -> pool.ratesByModel.put(INVOICE, 6000 * scale));
+        benchmark.timePhase("kill", pool, 8, () -> pool.listHolders(RECEIPT).subList(0, ledger.scaleCount(40)).forEach(SimulatedWorker::kill));
+        benchmark.timePhase("rollout", pool, 15, () -> pool.startRollout(RECEIPT, "receipt.1"));
+        benchmark.timePhase("leader", pool, 8, () -> pool.replaceLeader(2));
+    }
+
+    private void timePhase(String name, SimulatedPool pool, double seconds, Runnable change) {
+        roundNanos.clear();
+        int loadCount = pool.loadCount;
+        change.run();
+        pool.advanceSeconds(seconds);
+        roundNanos.sort(null);
+        System.out.printf(
+                Locale.ROOT,
+                "%-8s %5d rounds, median %6.2f ms, p99 %6.2f ms, maximum %6.2f ms, %5d loads%n",
+                name,
+                roundNanos.size(),
+                roundNanos.get(roundNanos.size() / 2) / 1e6,
+                roundNanos.get(roundNanos.size() * 99 / 100) / 1e6,
+                roundNanos.getLast() / 1e6,
+                pool.loadCount - loadCount);
+    }
+}

@@ -1,0 +1,122 @@
+package com.dinvale.modelpool.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlannerDemandTest {
+    private final SimulatedPool pool = new SimulatedPool(1);
+
+    private ModelPolicy.Builder createModel(String name, Priority priority) {
+        return pool.createModel(name, priority, 256, 100, 0, 0);
+    }
+
+    private void startPool(int workerCount, int maxModels, ModelPolicy.Builder... models) {
+        pool.addWorkers(workerCount, SimulatedPool.createSpec(2, 3072, maxModels));
+        pool.addModels(models);
+        pool.waitUntilSettled();
+    }
+
+    private void reportDemand(ModelDemand.Builder demand) {
+        pool.planner.onDemandReport("other", DemandReport.newBuilder().setIntervalNanos(50_000_000).addModels(demand).build());
+    }
+
+    @Test
+    void oneRequestLoadsOneReplicaThatBecomesStandby() {
+        startPool(4, 3, createModel("cold", Priority.STANDARD));
+
+        reportDemand(ModelDemand.newBuilder().setModel("cold").setOfferedCount(1));
+        pool.advanceSeconds(0.05);
+        assertThat(pool.loadCount).isEqualTo(1);
+        pool.advanceSeconds(15);
+
+        assertThat(pool.describeModel("cold").replicas()).isEqualTo(new ModelView.Replicas(0, 1, 0, 0, 0, 1));
+    }
+
+    @Test
+    void quotaAndMaxReplicasCapTheScaleOut() {
+        startPool(40, 3, createModel("quota", Priority.STANDARD).setQuotaRate(40), createModel("capped", Priority.STANDARD).setMaxReplicas(2));
+
+        pool.ratesByModel.putAll(Map.of("quota", 2000.0, "capped", 2000.0));
+        pool.advanceSeconds(20);
+        assertThat(pool.listReady("quota")).hasSizeBetween(3, 5);
+        assertThat(pool.listReady("capped")).hasSize(2);
+
+        pool.updateModel("quota", model -> model.setMaxReplicas(1));
+        pool.waitUntilSettled();
+        assertThat(pool.listReady("quota")).hasSize(1);
+    }
+
+    @Test
+    void backlogOfAPausedGatewayIsNoSurge() {
+        startPool(40, 3, createModel("model", Priority.STANDARD));
+        pool.ratesByModel.put("model", 100.0);
+        pool.advanceSeconds(20);
+        int loadCount = pool.loadCount;
+
+        reportDemand(ModelDemand.newBuilder().setModel("model").setOfferedCount(50));
+        pool.advanceSeconds(5);
+
+        assertThat(pool.loadCount - loadCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void refusalsDespiteTheEstimateAddReplicas() {
+        startPool(40, 3, createModel("model", Priority.STANDARD));
+        pool.ratesByModel.put("model", 100.0);
+        pool.advanceSeconds(20);
+        int readyCount = pool.listReady("model").size();
+
+        pool.scheduler.scheduleRepeating(200_000_000, () -> reportDemand(ModelDemand.newBuilder().setModel("model").setCapacityRefusalCount(2)));
+        pool.advanceSeconds(7);
+
+        assertThat(pool.listReady("model")).hasSizeGreaterThan(readyCount);
+    }
+
+    @Test
+    void higherPriorityDisplacesLowerButNotTheReverse() {
+        startPool(10, 1, createModel("bulk", Priority.BULK), createModel("standard", Priority.STANDARD));
+        pool.ratesByModel.put("bulk", 200.0);
+        pool.advanceSeconds(20);
+        assertThat(pool.listReady("bulk")).hasSize(10);
+
+        pool.ratesByModel.put("standard", 60.0);
+        pool.advanceSeconds(20);
+        int changeCount = pool.loadCount;
+        pool.advanceSeconds(60);
+
+        assertThat(pool.countReachableSlots("standard")).isGreaterThan(6);
+        assertThat(pool.listReady("bulk")).isNotEmpty();
+        assertThat(pool.loadCount - changeCount).isLessThanOrEqualTo(1);
+    }
+
+    /** Twice as many equally busy models as places must not evict one another in turn. */
+    @Test
+    void oversubscriptionKeepsTheMinimumResidency() {
+        List<String> names = IntStream.range(0, 16).mapToObj(index -> "model-" + index).toList();
+        startPool(4, 2, names.stream().map(name -> createModel(name, Priority.STANDARD)).toArray(ModelPolicy.Builder[]::new));
+
+        names.forEach(name -> pool.ratesByModel.put(name, 3.0));
+        pool.advanceSeconds(60);
+
+        Map<String, Long> readyNanos = new HashMap<>();
+        for (PlacementEvent event : pool.listEvents()) {
+            String key = event.worker() + event.model();
+            if (event.kind() == PlacementEvent.Kind.READY) {
+                readyNanos.put(key, event.nanos());
+            } else if (event.kind() == PlacementEvent.Kind.EVICTION) {
+                assertThat(readyNanos.remove(key)).isLessThanOrEqualTo(event.nanos() - VictimSelector.MIN_RESIDENCY_NANOS);
+            }
+        }
+        assertThat(readyNanos).hasSizeGreaterThanOrEqualTo(7);
+        assertThat(pool.evictionCount).isLessThan(16);
+    }
+}

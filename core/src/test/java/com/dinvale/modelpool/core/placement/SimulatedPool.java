@@ -1,0 +1,276 @@
+package com.dinvale.modelpool.core.placement;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A {@link Planner} with production workers and Poisson demand reports, in virtual time. */
+final class SimulatedPool {
+    static final double LINK_BYTES_PER_NANO = 1.25;
+    private static final long REPORT_NANOS = 50_000_000;
+    private static final int GATEWAY_COUNT = 4;
+
+    final VirtualScheduler scheduler = new VirtualScheduler();
+    final Random random;
+    final Map<String, SimulatedWorker> workersById = new LinkedHashMap<>();
+    final Map<String, SimulatedWorker> sessionsById = new LinkedHashMap<>();
+    final Set<String> unloadableDigests = new HashSet<>();
+    final Set<String> failingDigests = new HashSet<>();
+    final List<String> rejections = new ArrayList<>();
+    final Map<String, Double> ratesByModel = new LinkedHashMap<>();
+    private final Map<String, Long> serviceNanosByModel = new HashMap<>();
+    private final Map<String, Set<String>> cachingWorkersByDigest = new HashMap<>();
+    PolicySnapshot policy = PolicySnapshot.NONE;
+    Planner planner;
+    long loadNanos = 3_050_000_000L;
+    int loadCount;
+    int evictionCount;
+
+    /** Receives the real duration of each planning round. */
+    LongConsumer roundListener = nanos -> {};
+
+    private long term = 1;
+
+    SimulatedPool(long seed) {
+        random = new Random(seed);
+        planner = new Planner(scheduler, term, this::getCachingWorkers, this::sendAssignment);
+        scheduler.scheduleRepeating(Planner.ROUND_NANOS, () -> {
+            long startNanos = System.nanoTime();
+            planner.planRound();
+            roundListener.accept(System.nanoTime() - startNanos);
+        });
+        for (int index = 0; index < GATEWAY_COUNT; index++) {
+            String gatewayId = "gateway-" + index; scheduler.schedule(random.nextLong(REPORT_NANOS), () -> scheduler.scheduleRepeating(REPORT_NANOS, () -> reportDemand(gatewayId)));
+        }
+    }
+
+    static WorkerSpec createSpec(int slotCount, long memoryMebibytes, int maxModels) {
+        return WorkerSpec.newBuilder().setSlotCount(slotCount).setMemoryBytes(memoryMebibytes << 20).setMaxModels(maxModels).build();
+    }
+
+    /** Returns a model with the digest {@code name.0}, no standby replicas and a quota that never binds. */
+    ModelPolicy.Builder createModel(String name, Priority priority, long memoryMebibytes, double serviceMillis, double reserveSlots, int reserveReplicas) {
+        serviceNanosByModel.put(name, (long) (serviceMillis * 1e6));
+        return ModelPolicy.newBuilder()
+                .setName(name)
+                .setPriority(priority)
+                .addApproved(ApprovedArtifact.newBuilder().setDigest(name + ".0"))
+                .setActiveDigest(name + ".0")
+                .setMemoryBytes(memoryMebibytes << 20)
+                .setQuotaRate(1e6)
+                .setReserveSlots(reserveSlots)
+                .setReserveReplicas(reserveReplicas)
+                .setStandbyReplicas(0);
+    }
+
+    long getServiceNanos(String model) {
+        return Objects.requireNonNull(serviceNanosByModel.get(model));
+    }
+
+    Set<String> getCachingWorkers(String digest) {
+        return cachingWorkersByDigest.computeIfAbsent(digest, unused -> new HashSet<>());
+    }
+
+    void addWorkers(int count, WorkerSpec spec) {
+        for (int index = 0; index < count; index++) {
+            startWorker("worker-" + workersById.size(), spec);
+        }
+    }
+
+    void startWorker(String id, WorkerSpec spec) {
+        SimulatedWorker worker = new SimulatedWorker(this, id, spec);
+        workersById.put(id, worker);
+        worker.connect(random.nextLong(50_000_000));
+    }
+
+    void restartWorker(SimulatedWorker worker, double downSeconds) {
+        worker.kill();
+        scheduler.schedule((long) (downSeconds * 1e9), () -> startWorker(worker.id, worker.spec));
+    }
+
+    /** Starts a new term. The workers find its leader within {@code spreadSeconds}. */
+    void replaceLeader(double spreadSeconds) {
+        planner = new Planner(scheduler, ++term, this::getCachingWorkers, this::sendAssignment);
+        planner.applyPolicy(policy);
+        workersById.values().forEach(worker -> worker.connect(random.nextLong((long) (spreadSeconds * 1e9))));
+    }
+
+    private void sendAssignment(String workerId, Assignment assignment) {
+        SimulatedWorker worker = sessionsById.get(workerId);
+        if (worker != null) {
+            worker.receiveAssignment(assignment);
+        }
+    }
+
+    void updatePolicy(Consumer<Policy.Builder> change) {
+        Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
+        change.accept(next);
+        policy = new PolicySnapshot(next.build());
+        sessionsById.values().forEach(worker -> worker.receivePolicy(policy));
+        planner.applyPolicy(policy);
+    }
+
+    void addModels(ModelPolicy.Builder... models) {
+        updatePolicy(next -> Stream.of(models).forEach(next::addModels));
+    }
+
+    void updateModel(String name, UnaryOperator<ModelPolicy.Builder> change) {
+        updatePolicy(next -> {
+            for (int index = 0; index < next.getModelsCount(); index++) {
+                if (next.getModels(index).getName().equals(name)) {
+                    next.setModels(index, change.apply(next.getModels(index).toBuilder()));
+                }
+            }
+        });
+    }
+
+    void startRollout(String name, String digest) {
+        updateModel(name, model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest))
+                .setPreviousDigest(model.getActiveDigest())
+                .setActiveDigest(digest));
+    }
+
+    void revokePrevious(String name) {
+        updateModel(name, model -> {
+            ApprovedArtifact active = ApprovedArtifact.newBuilder().setDigest(model.getActiveDigest()).build();
+            return model.clearApproved().addApproved(active).clearPreviousDigest();
+        });
+    }
+
+    /** Spreads {@code rate} over {@code models} by a Zipf distribution, in a new random order. */
+    void setZipfRates(List<String> models, double rate, double exponent) {
+        List<String> shuffled = new ArrayList<>(models);
+        Collections.shuffle(shuffled, random);
+        double total = LongStream.rangeClosed(1, models.size()).mapToDouble(rank -> Math.pow((double) rank, -exponent)).sum();
+        for (int index = 0; index < shuffled.size(); index++) {
+            ratesByModel.put(shuffled.get(index), rate * Math.pow(index + 1, -exponent) / total);
+        }
+    }
+
+    private void reportDemand(String gatewayId) {
+        DemandReport.Builder report = DemandReport.newBuilder().setIntervalNanos(REPORT_NANOS);
+        ratesByModel.forEach((name, rate) -> {
+            int count = drawPoisson(rate * REPORT_NANOS / 1e9 / GATEWAY_COUNT);
+            ModelPolicy model = policy.findModel(name);
+            if (count > 0 && model != null) {
+                ModelDemand.Builder demand = ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
+                if (model.getApprovedCount() > 1) {
+                    addOutcomes(demand);
+                }
+                report.addModels(demand);
+            }
+        });
+        planner.onDemandReport(gatewayId, report.build());
+    }
+
+    private void addOutcomes(ModelDemand.Builder demand) {
+        List<ReplicaStatus> ready = listReady(demand.getModel());
+        for (int index = 0; index < demand.getOfferedCount() && !ready.isEmpty(); index++) {
+            String digest = ready.get(random.nextInt(ready.size())).getDigest();
+            int failureCount = failingDigests.contains(digest) ? 1 : 0;
+            demand.addDigests(DigestOutcomes.newBuilder().setDigest(digest).setResultCount(1 - failureCount).setModelFailureCount(failureCount));
+        }
+    }
+
+    private int drawPoisson(double mean) {
+        int count = 0;
+        for (double sum = random.nextExponential(); sum < mean; sum += random.nextExponential()) {
+            count++;
+        }
+        return count;
+    }
+
+    void advanceSeconds(double seconds) {
+        scheduler.advanceBy((long) (seconds * 1e9));
+    }
+
+    /** Returns the seconds until {@code condition} holds; infinite if it does not within two minutes. */
+    double advanceUntil(BooleanSupplier condition) {
+        for (int step = 0; step < 2400; step++) {
+            if (condition.getAsBoolean()) {
+                return step * 0.05;
+            }
+            advanceSeconds(0.05);
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    double waitUntilSettled() {
+        advanceSeconds(0.1);
+        double seconds = advanceUntil(() -> planner.isSettled());
+        if (Double.isInfinite(seconds)) {
+            throw new AssertionError("the pool has not settled; its last events: " + listEvents().reversed().stream().limit(12).toList());
+        }
+        return seconds;
+    }
+
+    List<PlacementEvent> listEvents() {
+        EventLog log = planner.getEvents();
+        return LongStream.rangeClosed(log.getFirstSequence(), log.getLastSequence()).mapToObj(log::getEvent).toList();
+    }
+
+    ModelView describeModel(String name) {
+        return Objects.requireNonNull(planner.createInspector().findModel(name));
+    }
+
+    /** Returns the ready replicas on running workers, as the workers themselves see them. */
+    List<ReplicaStatus> listReady(String model) {
+        return workersById.values().stream().flatMap(worker -> worker.listReady(model).stream()).toList();
+    }
+
+    long countReady(String model, String digest) {
+        return listReady(model).stream().filter(replica -> replica.getDigest().equals(digest)).count();
+    }
+
+    List<ReplicaStatus> listPinned(String model) {
+        return listReady(model).stream().filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED).toList();
+    }
+
+    double sumReservedSlots(String model) {
+        return listPinned(model).stream().mapToDouble(replica -> replica.getExclusiveSlots() + replica.getReservedShare()).sum();
+    }
+
+    boolean isReserveWhole(String name) {
+        ModelPolicy model = Objects.requireNonNull(policy.findModel(name));
+        return listPinned(name).size() >= model.getReserveReplicas() && sumReservedSlots(name) >= model.getReserveSlots() - 1e-5;
+    }
+
+    /** Returns the running workers with a ready replica of {@code model}, in random order. */
+    List<SimulatedWorker> listHolders(String model) {
+        List<SimulatedWorker> holders = new ArrayList<>(workersById.values());
+        holders.removeIf(worker -> worker.listReady(model).isEmpty());
+        Collections.shuffle(holders, random);
+        return holders;
+    }
+
+    /** Returns the shared slots of the running workers with a ready replica of {@code model}. */
+    int countReachableSlots(String model) {
+        return workersById.values().stream().filter(worker -> !worker.listReady(model).isEmpty()).mapToInt(SimulatedWorker::getSharedSlots).sum();
+    }
+}

@@ -1,0 +1,209 @@
+package com.dinvale.modelpool.core.placement;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.residency.ReplicaHost;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.core.slots.Payloads;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One process of a production {@link WorkerCore}, with timed loads and an ordered link to the planner. */
+final class SimulatedWorker {
+    private static final long LINK_NANOS = 1_000_000;
+    private static final long HEARTBEAT_NANOS = 250_000_000;
+    private static final long EXIT_NANOS = 20_000_000;
+
+    final String id;
+    final WorkerSpec spec;
+    final WorkerCore<String> core;
+    private final SimulatedPool pool;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private final Scheduler scheduler = new Scheduler() {
+        @Override
+        public long getNanos() {
+            return pool.scheduler.getNanos();
+        }
+
+        @Override
+        public Timer schedule(long delayNanos, Runnable task) {
+            return pool.scheduler.schedule(delayNanos, () -> runTask(task));
+        }
+    };
+    private boolean paused;
+    private boolean killed;
+    private int session;
+
+    SimulatedWorker(SimulatedPool pool, String id, WorkerSpec spec) {
+        this.pool = pool;
+        this.id = id;
+        this.spec = spec;
+        core = new WorkerCore<>(id, spec, scheduler, this::createInstance, new NoPayloads(), this::sendReport);
+        scheduler.schedule(pool.random.nextLong(HEARTBEAT_NANOS), () -> scheduler.scheduleRepeating(HEARTBEAT_NANOS, () -> sendMessage(NodeMessage.newBuilder())));
+    }
+
+    boolean isRunning() {
+        return !paused && !killed;
+    }
+
+    boolean isKilled() {
+        return killed;
+    }
+
+    List<ReplicaStatus> listReady(String model) {
+        return core.listReplicas().stream()
+                .filter(replica -> isRunning() && replica.getModel().equals(model) && replica.getState() == ReplicaState.READY)
+                .toList();
+    }
+
+    int getSharedSlots() {
+        return spec.getSlotCount() - core.listReplicas().stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum();
+    }
+
+    /** Opens a session with the current planner after {@code delayNanos}. */
+    void connect(long delayNanos) {
+        int next = ++session;
+        pool.sessionsById.remove(id, this);
+        scheduler.schedule(delayNanos, () -> {
+            if (session == next) {
+                pool.sessionsById.put(id, this);
+                pool.planner.onWorkerConnected(id, spec);
+                applyPolicy(pool.policy);
+                core.onLeaderWelcome();
+            }
+        });
+    }
+
+    void kill() {
+        killed = true;
+        if (pool.sessionsById.remove(id, this)) {
+            pool.planner.onWorkerDisconnected(id);
+        }
+    }
+
+    void pause(long nanos) {
+        paused = true;
+        pool.scheduler.schedule(nanos, () -> {
+            paused = false;
+            List<Runnable> tasks = List.copyOf(deferredTasks);
+            deferredTasks.clear();
+            tasks.forEach(this::runTask);
+        });
+    }
+
+    void receivePolicy(PolicySnapshot policy) {
+        scheduler.schedule(LINK_NANOS, () -> applyPolicy(policy));
+    }
+
+    private void applyPolicy(PolicySnapshot policy) {
+        core.applyPolicyUpdate(policy.createUpdate(core.getPolicy()));
+    }
+
+    void receiveAssignment(Assignment assignment) {
+        int current = session;
+        scheduler.schedule(LINK_NANOS, () -> {
+            if (session == current) {
+                assignment.getEvictionsList().forEach(this::checkEviction);
+                pool.evictionCount += assignment.getEvictionsCount();
+                core.applyAssignment(assignment);
+            }
+        });
+    }
+
+    private void checkEviction(Eviction eviction) {
+        if (eviction.getCause() == Eviction.Cause.DISPLACED
+                && core.listReplicas().stream()
+                        .anyMatch(replica -> replica.getModel().equals(eviction.getModel())
+                                && replica.getDigest().equals(eviction.getDigest())
+                                && replica.getReplicaClass() == ReplicaClass.PINNED)) {
+            throw new AssertionError("the pinned replica of " + eviction.getModel() + " on " + id + " was displaced");
+        }
+    }
+
+    private void runTask(Runnable task) {
+        if (paused) {
+            deferredTasks.add(task);
+        } else if (!killed) {
+            task.run();
+        }
+    }
+
+    private boolean sendReport(WorkerReport report) {
+        report.getFailuresList().stream()
+                .filter(failure -> failure.getKind() == ReplicaFailure.Kind.REJECTED)
+                .forEach(failure -> pool.rejections.add(id + " " + failure.getModel() + ": " + failure.getMessage()));
+        return sendMessage(NodeMessage.newBuilder().setWorkerReport(report));
+    }
+
+    private boolean sendMessage(NodeMessage.Builder builder) {
+        if (!equals(pool.sessionsById.get(id))) {
+            return false;
+        }
+        NodeMessage message = builder.setPolicyRevision(core.getPolicy().getRevision()).build();
+        int current = session;
+        pool.scheduler.schedule(LINK_NANOS, () -> {
+            if (session == current && equals(pool.sessionsById.get(id))) {
+                pool.planner.onWorkerMessage(id, message);
+            }
+        });
+        return true;
+    }
+
+    private ReplicaHost.Instance<String> createInstance(
+            ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, ReplicaHost.Events events) {
+        pool.loadCount++;
+        String digest = artifact.getDigest();
+        boolean cached = pool.getCachingWorkers(digest).contains(id);
+        long fetchNanos = cached ? 0 : (long) (model.getMemoryBytes() / SimulatedPool.LINK_BYTES_PER_NANO);
+        return new ReplicaHost.Instance<>() {
+            @Override
+            public void startProcess() {
+                scheduler.schedule(fetchNanos + pool.loadNanos, () -> {
+                    pool.getCachingWorkers(digest).add(id);
+                    if (pool.unloadableDigests.contains(digest)) {
+                        events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
+                    } else {
+                        events.onReady(ModelSignature.getDefaultInstance(), pool.getServiceNanos(model.getName()));
+                    }
+                });
+            }
+
+            @Override
+            public void stopProcess() {
+                scheduler.schedule(EXIT_NANOS, events::onExited);
+            }
+
+            @Override
+            public void execute(int slotIndex, String input, Completion<String> completion) {
+                throw new UnsupportedOperationException("placement is simulated without requests");
+            }
+
+            @Override
+            public void probe(Runnable onReply) {
+                scheduler.schedule(0, onReply);
+            }
+        };
+    }
+
+    private static final class NoPayloads implements Payloads<String> {
+        @Override
+        public int getByteCount(String payload) {
+            return 0;
+        }
+
+        @Override
+        public void release(String payload) {}
+    }
+}
