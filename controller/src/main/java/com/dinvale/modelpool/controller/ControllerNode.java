@@ -12,7 +12,8 @@ import com.dinvale.modelpool.controller.admin.MemberRoutes;
 import com.dinvale.modelpool.controller.admin.PoolRoutes;
 import com.dinvale.modelpool.controller.admin.RootToken;
 import com.dinvale.modelpool.controller.fence.FenceService;
-import com.dinvale.modelpool.controller.placement.PlacementService; import com.dinvale.modelpool.controller.placement.PlacementMetrics;
+import com.dinvale.modelpool.controller.placement.PlacementMetrics;
+import com.dinvale.modelpool.controller.placement.PlacementService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
@@ -46,7 +47,8 @@ public final class ControllerNode implements RunningNode {
     private final MemberSupervisor supervisor;
     private final MemberRoutes memberRoutes;
     private final ArtifactLookup artifacts;
-    private final ControllerMetrics metrics; private final PlacementMetrics placementMetrics = new PlacementMetrics();
+    private final ControllerMetrics metrics;
+    private final PlacementMetrics placementMetrics = new PlacementMetrics();
     private volatile @Nullable LeaderTerm term;
 
     /** Returns once the controller listens on its three ports. */
@@ -67,7 +69,10 @@ public final class ControllerNode implements RunningNode {
 
         LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
         NodeEndpoints endpoints = new NodeEndpoints(
-                node.security(), () -> supervisor.getNotReadyCause().isEmpty(), registry -> { metrics.bindTo(registry); placementMetrics.bindTo(registry); });
+                node.security(), () -> supervisor.getNotReadyCause().isEmpty(), registry -> {
+                    metrics.bindTo(registry);
+                    placementMetrics.bindTo(registry);
+                });
         AdminServer adminServer = new AdminServer(
                 rootToken,
                 endpoints,

@@ -24,23 +24,58 @@ public final class DescribeCommand extends AdminCommand {
         List<String> lines = new ArrayList<>();
         lines.add(formatLine("Model", "%s (%s)", model, "name", "priority"));
         lines.add(formatLine("Limit", "%s: %s", model, "limit", "explanation"));
-        lines.add(formatLine("Replicas", "%s desired, %s ready (%s pinned, %s elastic, %s standby), %s loading",
-                model.path("replicas"), "desired", "ready", "pinned", "elastic", "standby", "loading"));
-        lines.add(formatLine("Reserve", "%s of %s replicas and %s of %s slots ready",
-                model.path("reserve"), "ready_replicas", "replicas", "ready_slots", "slots"));
+        lines.add(formatLine(
+                "Replicas",
+                "%s desired, %s ready (%s pinned, %s elastic, %s standby), %s loading",
+                model.path("replicas"),
+                "desired",
+                "ready",
+                "pinned",
+                "elastic",
+                "standby",
+                "loading"));
+        lines.add(formatLine(
+                "Reserve",
+                "%s of %s replicas and %s of %s slots ready",
+                model.path("reserve"),
+                "ready_replicas",
+                "replicas",
+                "ready_slots",
+                "slots"));
         JsonNode traffic = model.path("traffic");
-        lines.add(formatLine("Traffic", "%s/s offered, quota %s/s, service time %s ms", traffic, "offered_rate", "quota_rate", "service_millis"));
-        lines.add(formatLine("No result", "%s/s quota, %s/s capacity, %s/s loading, %s/s fallback",
-                traffic, "quota_refusal_rate", "capacity_refusal_rate", "loading_refusal_rate", "fallback_rate"));
+        lines.add(formatLine(
+                "Traffic",
+                "%s/s offered, quota %s/s, service time %s ms",
+                traffic,
+                "offered_rate",
+                "quota_rate",
+                "service_millis"));
+        lines.add(formatLine(
+                "No result",
+                "%s/s quota, %s/s capacity, %s/s loading, %s/s fallback",
+                traffic,
+                "quota_refusal_rate",
+                "capacity_refusal_rate",
+                "loading_refusal_rate",
+                "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
         JsonNode rollout = model.path("rollout");
-        lines.add(formatLine("Rollout", rollout.path("reason").asString().isEmpty() ? "%s" : "%s: %s", rollout, "phase", "reason"));
+        lines.add(formatLine(
+                "Rollout", rollout.path("reason").asString().isEmpty() ? "%s" : "%s: %s", rollout, "phase", "reason"));
         for (JsonNode digest : model.path("digests")) {
             boolean active = digest.path("digest").equals(rollout.path("active_digest"));
-            lines.add(formatLine(active ? "Active" : "Approved", "%s, %s ready, %s loading", digest, "digest", "ready", "loading"));
+            lines.add(formatLine(
+                    active ? "Active" : "Approved", "%s, %s ready, %s loading", digest, "digest", "ready", "loading"));
         }
         JsonNode failure = model.path("last_failure");
-        lines.add(formatLine("Last error", failure.isObject() ? "%s on %s, %s s ago: %s" : "none", failure, "cause", "worker", "age_seconds", "message"));
+        lines.add(formatLine(
+                "Last error",
+                failure.isObject() ? "%s on %s, %s s ago: %s" : "none",
+                failure,
+                "cause",
+                "worker",
+                "age_seconds",
+                "message"));
         printResult(model, String.join("\n", lines));
     }
 

@@ -18,7 +18,10 @@ public final class DrainCommand extends AdminCommand {
     @Parameters(paramLabel = "WORKER")
     String id = "";
 
-    @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to wait for the worker to be empty (default: 5m).")
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "How long to wait for the worker to be empty (default: 5m).")
     Duration timeout = Duration.ofMinutes(5);
 
     @Option(names = "--no-wait", description = "Return once the worker is cordoned.")
@@ -34,7 +37,10 @@ public final class DrainCommand extends AdminCommand {
                     () -> id + " to be empty; it stays cordoned, and 'modelpool workers' shows what it still holds",
                     () -> isEmpty(client, path));
         }
-        printResult(reply, id + (noWait ? " is cordoned" : " is cordoned and empty") + " at revision " + reply.path("revision").asLong());
+        printResult(
+                reply,
+                id + (noWait ? " is cordoned" : " is cordoned and empty") + " at revision "
+                        + reply.path("revision").asLong());
     }
 
     private static boolean isEmpty(AdminClient client, String path) {

@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /** Lists the leader's placement events. */
-@Command(name = "events", description = "List loads, evictions, failures and ejections with their reasons, oldest first.")
+@Command(
+        name = "events",
+        description = "List loads, evictions, failures and ejections with their reasons, oldest first.")
 public final class EventsCommand extends AdminCommand {
     private static final int FOLLOW_LIMIT = 10_000;
     private static final int SHORT_DIGEST_LENGTH = 19;
@@ -26,15 +28,24 @@ public final class EventsCommand extends AdminCommand {
     @Nullable
     String worker;
 
-    @Option(names = "--kind", paramLabel = "KIND", description = "Only load, ready, eviction, failure, pin, unpin, ejection, worker or rollout.")
+    @Option(
+            names = "--kind",
+            paramLabel = "KIND",
+            description = "Only load, ready, eviction, failure, pin, unpin, ejection, worker or rollout.")
     @Nullable
     String kind;
 
-    @Option(names = "--after", paramLabel = "CURSOR", description = "Start after this cursor; 0 is the oldest event. Default: the newest events.")
+    @Option(
+            names = "--after",
+            paramLabel = "CURSOR",
+            description = "Start after this cursor; 0 is the oldest event. Default: the newest events.")
     @Nullable
     String after;
 
-    @Option(names = "--limit", paramLabel = "N", description = "Number of events, at most 10000 (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "Number of events, at most 10000 (default: ${DEFAULT-VALUE}).")
     int limit = 100;
 
     @Option(names = "--follow", description = "Keep printing new events; with --json, one object per line.")
@@ -79,7 +90,10 @@ public final class EventsCommand extends AdminCommand {
     private static String formatEvent(JsonNode event) {
         String digest = event.path("digest").asString();
         return removeControls(Stream.of(
-                        "%-24s %-8s".formatted(event.path("time").asString(), event.path("kind").asString()),
+                        "%-24s %-8s"
+                                .formatted(
+                                        event.path("time").asString(),
+                                        event.path("kind").asString()),
                         event.path("worker").asString(),
                         event.path("model").asString(),
                         digest.substring(0, Math.min(digest.length(), SHORT_DIGEST_LENGTH)),

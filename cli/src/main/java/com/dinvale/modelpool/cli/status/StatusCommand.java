@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -48,30 +49,56 @@ public final class StatusCommand extends AdminCommand {
             printResult(status, "");
             return;
         }
-        List<JsonNode> models = client.getJson("/v1/models").path("models").valueStream()
+        List<JsonNode> models = client.getJson("/v1/models")
+                .path("models")
+                .valueStream()
                 .sorted(Comparator.comparing((JsonNode model) -> !needsAttention(model))
-                        .thenComparing(model -> !model.path("priority").asString().equals("critical"))
-                        .thenComparingDouble(model -> -model.at("/traffic/offered_rate").asDouble())
+                        .thenComparing(
+                                model -> !model.path("priority").asString().equals("critical"))
+                        .thenComparingDouble(
+                                model -> -model.at("/traffic/offered_rate").asDouble())
                         .thenComparing(model -> model.path("name").asString()))
                 .toList();
-        if (watch && System.console() != null && System.console().isTerminal()) {
+        if (watch && Ansi.AUTO.enabled()) {
             System.out.print(CLEAR_SCREEN);
         }
         System.out.println(formatSummary(status, models.size()));
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
-        models.stream().limit(all ? models.size() : MAX_ROW_COUNT).forEach(model -> rows.addObject()
-                .put("model", model.path("name").asString())
-                .put("priority", model.path("priority").asString())
-                .put("ready", model.at("/replicas/ready").asInt())
-                .put("desired", model.at("/replicas/desired").asInt())
-                .put("loading", model.at("/replicas/loading").asInt())
-                .put("pinned", model.at("/reserve/ready_replicas").asInt() + "/" + model.at("/reserve/replicas").asInt())
-                .put("offered/s", Math.round(model.at("/traffic/offered_rate").asDouble()))
-                .put("limit", model.path("limit").asString())
-                .put("rollout", model.at("/rollout/blocked").asBoolean() ? "blocked" : model.at("/rollout/phase").asString()));
+        models.stream()
+                .limit(all ? models.size() : MAX_ROW_COUNT)
+                .forEach(model -> rows.addObject()
+                        .put("model", model.path("name").asString())
+                        .put("priority", model.path("priority").asString())
+                        .put("ready", model.at("/replicas/ready").asInt())
+                        .put("desired", model.at("/replicas/desired").asInt())
+                        .put("loading", model.at("/replicas/loading").asInt())
+                        .put(
+                                "pinned",
+                                model.at("/reserve/ready_replicas").asInt() + "/"
+                                        + model.at("/reserve/replicas").asInt())
+                        .put(
+                                "offered/s",
+                                Math.round(model.at("/traffic/offered_rate").asDouble()))
+                        .put("limit", model.path("limit").asString())
+                        .put(
+                                "rollout",
+                                model.at("/rollout/blocked").asBoolean()
+                                        ? "blocked"
+                                        : model.at("/rollout/phase").asString()));
         if (!rows.isEmpty()) {
             System.out.println();
-            printTable(rows.objectNode().set("rows", rows), "rows", "model", "priority", "ready", "desired", "loading", "pinned", "offered/s", "limit", "rollout");
+            printTable(
+                    rows.objectNode().set("rows", rows),
+                    "rows",
+                    "model",
+                    "priority",
+                    "ready",
+                    "desired",
+                    "loading",
+                    "pinned",
+                    "offered/s",
+                    "limit",
+                    "rollout");
         }
         if (rows.size() < models.size()) {
             System.out.println("and " + (models.size() - rows.size()) + " more models; --all lists them");
@@ -81,20 +108,29 @@ public final class StatusCommand extends AdminCommand {
     private static boolean needsAttention(JsonNode model) {
         return !model.path("limit").asString().equals("none")
                 || !model.at("/rollout/phase").asString().equals("complete")
-                || model.at("/reserve/ready_replicas").asInt() < model.at("/reserve/replicas").asInt();
+                || model.at("/reserve/ready_replicas").asInt()
+                        < model.at("/reserve/replicas").asInt();
     }
 
     private static String formatSummary(JsonNode status, int modelCount) {
         long revision = status.path("revision").asLong();
-        List<JsonNode> live = status.path("workers").valueStream().filter(worker -> worker.path("live").asBoolean()).toList();
-        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s".formatted(
-                status.path("leader").asString(),
-                revision,
-                status.path("settled").asBoolean() ? "settled" : "not settled",
-                live.size(),
-                status.path("workers").size() - live.size(),
-                live.stream().filter(worker -> worker.path("cordoned").asBoolean()).count(),
-                live.stream().filter(worker -> worker.path("revision").asLong() < revision).count(),
-                modelCount);
+        List<JsonNode> live = status.path("workers")
+                .valueStream()
+                .filter(worker -> worker.path("live").asBoolean())
+                .toList();
+        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s"
+                .formatted(
+                        status.path("leader").asString(),
+                        revision,
+                        status.path("settled").asBoolean() ? "settled" : "not settled",
+                        live.size(),
+                        status.path("workers").size() - live.size(),
+                        live.stream()
+                                .filter(worker -> worker.path("cordoned").asBoolean())
+                                .count(),
+                        live.stream()
+                                .filter(worker -> worker.path("revision").asLong() < revision)
+                                .count(),
+                        modelCount);
     }
 }

@@ -14,7 +14,11 @@ public final class UncordonCommand extends AdminCommand {
 
     @Override
     protected void runCommand(AdminClient client) {
-        JsonNode reply = client.sendRequest("POST", "/v1/workers/" + encodeUriPart(id) + "/uncordon", "{}").requireSuccess();
-        printResult(reply, id + " takes replicas again at revision " + reply.path("revision").asLong());
+        JsonNode reply = client.sendRequest("POST", "/v1/workers/" + encodeUriPart(id) + "/uncordon", "{}")
+                .requireSuccess();
+        printResult(
+                reply,
+                id + " takes replicas again at revision "
+                        + reply.path("revision").asLong());
     }
 }

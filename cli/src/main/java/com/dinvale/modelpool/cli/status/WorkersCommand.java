@@ -39,7 +39,12 @@ public final class WorkersCommand {
                     .put("state", formatState(worker))
                     .put("zone", worker.path("zone").asString())
                     .put("revision", worker.path("revision").asLong())
-                    .put("replicas", worker.path("replicas").valueStream().map(ListWorkers::formatReplica).collect(Collectors.joining(", "))));
+                    .put(
+                            "replicas",
+                            worker.path("replicas")
+                                    .valueStream()
+                                    .map(ListWorkers::formatReplica)
+                                    .collect(Collectors.joining(", "))));
             printTable(rows.objectNode().set("rows", rows), "rows", "id", "state", "zone", "revision", "replicas");
         }
 
@@ -51,11 +56,14 @@ public final class WorkersCommand {
 
         private static String formatReplica(JsonNode replica) {
             String state = replica.path("state").asString();
-            return replica.path("model").asString() + " (" + replica.path("class").asString() + (state.equals("ready") ? "" : ", " + state) + ")";
+            return replica.path("model").asString() + " ("
+                    + replica.path("class").asString() + (state.equals("ready") ? "" : ", " + state) + ")";
         }
     }
 
-    @Command(name = "remove", description = "Forget lost workers and their cordons. One that starts again joins as a new worker.")
+    @Command(
+            name = "remove",
+            description = "Forget lost workers and their cordons. One that starts again joins as a new worker.")
     static final class Remove extends AdminCommand {
         @Parameters(paramLabel = "WORKER", arity = "0..*")
         List<String> ids = new ArrayList<>();
@@ -69,13 +77,17 @@ public final class WorkersCommand {
                 throw new InvalidInputException("give either worker ids or --lost");
             }
             List<String> removed = lost
-                    ? fetchWorkers(client).valueStream()
+                    ? fetchWorkers(client)
+                            .valueStream()
                             .filter(worker -> !worker.path("live").asBoolean())
                             .map(worker -> worker.path("id").asString())
                             .toList()
                     : ids;
-            removed.forEach(id -> client.sendRequest("DELETE", "/v1/workers/" + encodeUriPart(id), null).requireSuccess());
-            printResult(Map.of("removed", removed), removed.isEmpty() ? "no worker is lost" : "removed " + String.join(", ", removed));
+            removed.forEach(id -> client.sendRequest("DELETE", "/v1/workers/" + encodeUriPart(id), null)
+                    .requireSuccess());
+            printResult(
+                    Map.of("removed", removed),
+                    removed.isEmpty() ? "no worker is lost" : "removed " + String.join(", ", removed));
         }
     }
 }

@@ -68,7 +68,8 @@ final class EventQuery {
         if (!kindText.isEmpty() && !KINDS.contains(kindText)) {
             throw new InvalidInputException("query parameter 'kind' is '" + kindText + "'; expected one of " + KINDS);
         }
-        PlacementEvent.Kind kind = kindText.isEmpty() ? null : PlacementEvent.Kind.valueOf(kindText.toUpperCase(Locale.ROOT));
+        PlacementEvent.Kind kind =
+                kindText.isEmpty() ? null : PlacementEvent.Kind.valueOf(kindText.toUpperCase(Locale.ROOT));
         return event -> (model == null || model.equals(event.model()))
                 && (worker == null || worker.equals(event.worker()))
                 && (kind == null || kind == event.kind());

@@ -20,7 +20,9 @@ final class PlacementJson {
     }
 
     static ArrayNode createWorkers(List<WorkerView> workers) {
-        return JsonNodeFactory.instance.arrayNode().addAll(workers.stream().map(PlacementJson::createWorker).toList());
+        return JsonNodeFactory.instance
+                .arrayNode()
+                .addAll(workers.stream().map(PlacementJson::createWorker).toList());
     }
 
     static ObjectNode createWorker(WorkerView worker) {

@@ -62,22 +62,54 @@ public final class PlacementMetrics implements MeterBinder {
             bindFixedMeters(registry);
         }
         ClusterInspector.Summary current = summary;
-        setRows(registry, "workers", "Workers that the leader knows", current.workersByState().entrySet().stream()
-                .map(entry -> MultiGauge.Row.of(Tags.of("state", entry.getKey()), entry.getValue())));
-        setRows(registry, "replicas", "Replicas on workers that are not lost", current.replicasByKind().entrySet().stream()
-                .map(entry -> MultiGauge.Row.of(
-                        Tags.of("class", entry.getKey().replicaClass(), "state", entry.getKey().state()), entry.getValue())));
+        setRows(
+                registry,
+                "workers",
+                "Workers that the leader knows",
+                current.workersByState().entrySet().stream()
+                        .map(entry -> MultiGauge.Row.of(Tags.of("state", entry.getKey()), entry.getValue())));
+        setRows(
+                registry,
+                "replicas",
+                "Replicas on workers that are not lost",
+                current.replicasByKind().entrySet().stream()
+                        .map(entry -> MultiGauge.Row.of(
+                                Tags.of(
+                                        "class",
+                                        entry.getKey().replicaClass(),
+                                        "state",
+                                        entry.getKey().state()),
+                                entry.getValue())));
         List<ModelView> models = current.notableModels();
-        setModelRows(registry, "reserve.missing.replicas", "Pinned replicas that are not ready", models,
+        setModelRows(
+                registry,
+                "reserve.missing.replicas",
+                "Pinned replicas that are not ready",
+                models,
                 model -> model.reserve().replicas() - model.reserve().readyReplicas());
-        setModelRows(registry, "reserve.missing.slots", "Reserved slots that are not on a ready replica", models,
-                model -> Math.rint(100 * (model.reserve().slots() - model.reserve().readySlots())) / 100);
-        setModelRows(registry, "rollout.stopped", "1 while a rollout is halted or blocked", models,
+        setModelRows(
+                registry,
+                "reserve.missing.slots",
+                "Reserved slots that are not on a ready replica",
+                models,
+                model -> Math.rint(
+                                100 * (model.reserve().slots() - model.reserve().readySlots()))
+                        / 100);
+        setModelRows(
+                registry,
+                "rollout.stopped",
+                "1 while a rollout is halted or blocked",
+                models,
                 model -> model.rollout().reason().isEmpty() ? 0 : 1);
     }
 
     private void bindFixedMeters(MeterRegistry registry) {
-        FunctionTimer.builder(PREFIX + "round", this, metrics -> metrics.roundCount.sum(), metrics -> metrics.roundNanos.doubleValue(), TimeUnit.NANOSECONDS)
+        FunctionTimer.builder(
+                        PREFIX + "round",
+                        this,
+                        metrics -> metrics.roundCount.sum(),
+                        metrics -> metrics.roundNanos.doubleValue(),
+                        TimeUnit.NANOSECONDS)
                 .description("Planning rounds")
                 .register(registry);
         Gauge.builder(PREFIX + "longest.round", () -> maxRoundNanos / 1e9)
@@ -85,7 +117,10 @@ public final class PlacementMetrics implements MeterBinder {
                 .description("The longest planning round of the last one to two minutes")
                 .register(registry);
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
-            FunctionCounter.builder(PREFIX + "events", eventCounts, counts -> counts.getOrDefault(kind, 0L).doubleValue())
+            FunctionCounter.builder(
+                            PREFIX + "events",
+                            eventCounts,
+                            counts -> counts.getOrDefault(kind, 0L).doubleValue())
                     .tag("kind", EventLog.formatKeyword(kind))
                     .description("Loads, evictions, failures and the other placement events")
                     .register(registry);
@@ -93,14 +128,27 @@ public final class PlacementMetrics implements MeterBinder {
     }
 
     private void setModelRows(
-            MeterRegistry registry, String name, String description, List<ModelView> models, ToDoubleFunction<ModelView> value) {
-        setRows(registry, name, description, models.stream()
-                .map(model -> MultiGauge.Row.of(Tags.of("model", model.name()), Math.max(0, value.applyAsDouble(model)))));
+            MeterRegistry registry,
+            String name,
+            String description,
+            List<ModelView> models,
+            ToDoubleFunction<ModelView> value) {
+        setRows(
+                registry,
+                name,
+                description,
+                models.stream()
+                        .map(model -> MultiGauge.Row.of(
+                                Tags.of("model", model.name()), Math.max(0, value.applyAsDouble(model)))));
     }
 
     private void setRows(MeterRegistry registry, String name, String description, Stream<MultiGauge.Row<Number>> rows) {
         gaugesByName
-                .computeIfAbsent(name, unused -> MultiGauge.builder(PREFIX + name).description(description).register(registry))
+                .computeIfAbsent(
+                        name,
+                        unused -> MultiGauge.builder(PREFIX + name)
+                                .description(description)
+                                .register(registry))
                 .register(rows.toList(), true);
     }
 }

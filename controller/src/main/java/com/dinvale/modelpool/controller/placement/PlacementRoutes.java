@@ -8,7 +8,6 @@ import com.dinvale.modelpool.controller.admin.AdminRoutes;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
-import com.dinvale.modelpool.core.placement.PlacementEvent;
 import com.dinvale.modelpool.core.placement.Planner;
 import java.time.Instant;
 import java.util.HashSet;
@@ -17,8 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The admin routes for status, models, events and workers. */
@@ -40,8 +37,14 @@ final class PlacementRoutes {
         addQuery(routes, "/v1/status", request -> getStatus());
         addQuery(routes, "/v1/models", request -> Map.of("models", inspector.listModels()));
         addQuery(routes, "/v1/models/{name}", request -> describeModel(request.getParameter("name")));
-        addQuery(routes, "/v1/events", request -> EventQuery.queryEvents(planner.getEvents(), context.getTerm(), getOrigin(), request));
-        addQuery(routes, "/v1/workers/{id}", request -> PlacementJson.createWorker(getWorker(request.getParameter("id"))));
+        addQuery(
+                routes,
+                "/v1/events",
+                request -> EventQuery.queryEvents(planner.getEvents(), context.getTerm(), getOrigin(), request));
+        addQuery(
+                routes,
+                "/v1/workers/{id}",
+                request -> PlacementJson.createWorker(getWorker(request.getParameter("id"))));
         routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
         routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
         routes.addRoute("DELETE", "/v1/workers/{id}", this::removeWorker);
@@ -82,7 +85,8 @@ final class PlacementRoutes {
 
     private void requireDiscovered() {
         if (planner.isDiscovering()) {
-            throw new AdminException(503, "the leader is new and still waits for its workers; try again in a few seconds");
+            throw new AdminException(
+                    503, "the leader is new and still waits for its workers; try again in a few seconds");
         }
     }
 

@@ -13,25 +13,28 @@ import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.LeaderService;
 import com.dinvale.modelpool.controller.NodeSession;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.core.placement.ClusterInspector;
+import com.dinvale.modelpool.core.placement.PlacementEvent;
 import com.dinvale.modelpool.core.placement.Planner;
-import java.util.HashMap; import com.dinvale.modelpool.core.placement.PlacementEvent; import com.dinvale.modelpool.core.placement.ClusterInspector;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Connects the {@link Planner} to the leader's sessions, and tells the gateways which workers to dial. */
 public final class PlacementService implements LeaderService {
     private static final long SUMMARY_PERIOD_NANOS = 1_000_000_000;
 
-/** Bounds the state where every restart brings a new worker id. */
-private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
+    /** Bounds the state where every restart brings a new worker id. */
+    private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
 
-private final LeaderContext context; private final PlacementMetrics metrics; private final Scheduler.Timer summaryTimer;
-private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<>();
+    private final LeaderContext context;
+    private final PlacementMetrics metrics;
+    private final Scheduler.Timer summaryTimer;
+    private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<>();
     private final Planner planner;
     private final Scheduler.Timer roundTimer;
     private final Map<String, NodeSession> workerSessions = new HashMap<>();
@@ -40,10 +43,14 @@ private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<
     private final WorkerDirectory.Builder directoryChanges = WorkerDirectory.newBuilder();
 
     /** {@code cachingWorkers} returns the ids of the workers that have a digest on disk. */
-    public PlacementService(LeaderContext context, Function<String, Set<String>> cachingWorkers, PlacementMetrics metrics) { this.context = context; this.metrics = metrics;
+    public PlacementService(
+            LeaderContext context, Function<String, Set<String>> cachingWorkers, PlacementMetrics metrics) {
+        this.context = context;
+        this.metrics = metrics;
         planner = new Planner(context.getScheduler(), context.getTerm(), cachingWorkers, this::sendAssignment);
         planner.applyPolicy(context.getPolicy());
-        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound); summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
+        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound);
+        summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
     /** Returns the workers that are live and not cordoned. */
@@ -106,28 +113,33 @@ private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<
     private void runRound() {
         flushDirectory();
         long startNanos = context.getScheduler().getNanos();
-planner.planRound();
-metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos); }
+        planner.planRound();
+        metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos);
+    }
 
-private void publishSummary() {
-ClusterInspector inspector = planner.createInspector();
-inspector.listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
-metrics.setSummary(inspector.createSummary());
-for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
-long count = planner.getEvents().getCount(kind);
-metrics.addEvents(kind, count - publishedEventCounts.getOrDefault(kind, 0L));
-publishedEventCounts.put(kind, count); } }
+    private void publishSummary() {
+        ClusterInspector inspector = planner.createInspector();
+        inspector.listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
+        metrics.setSummary(inspector.createSummary());
+        for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
+            long count = planner.getEvents().getCount(kind);
+            metrics.addEvents(kind, count - publishedEventCounts.getOrDefault(kind, 0L));
+            publishedEventCounts.put(kind, count);
+        }
+    }
 
-/** A silent worker's session is closed too, so that it says hello again if it returns. */
-private void removeWorker(String workerId) {
-NodeSession session = workerSessions.remove(workerId);
-if (session != null) { session.close(); }
-planner.removeWorker(workerId);
-addressesById.remove(workerId);
-flushDirectory();
-directoryChanges.addRemovedWorkerIds(workerId);
-flushDirectory(); }
-
+    /** A silent worker's session is closed too, so that it says hello again if it returns. */
+    private void removeWorker(String workerId) {
+        NodeSession session = workerSessions.remove(workerId);
+        if (session != null) {
+            session.close();
+        }
+        planner.removeWorker(workerId);
+        addressesById.remove(workerId);
+        flushDirectory();
+        directoryChanges.addRemovedWorkerIds(workerId);
+        flushDirectory();
+    }
 
     private void flushDirectory() {
         if (directoryChanges.getAddedCount() + directoryChanges.getRemovedWorkerIdsCount() > 0) {
@@ -149,6 +161,8 @@ flushDirectory(); }
 
     @Override
     public void close() {
-        roundTimer.cancel(); summaryTimer.cancel(); metrics.setSummary(ClusterInspector.Summary.EMPTY);
+        roundTimer.cancel();
+        summaryTimer.cancel();
+        metrics.setSummary(ClusterInspector.Summary.EMPTY);
     }
 }

@@ -51,7 +51,8 @@ final class CandidateScorer {
             boolean succeeds = request.mode() == ReplicaRequest.Mode.SUCCEED || replica.retiring;
             if (!replica.digest.equals(request.digest()) && succeeds) {
                 predecessor = replica;
-            } else if (replica.retiring  || replica.replicaClass.getNumber()
+            } else if (replica.retiring
+                    || replica.replicaClass.getNumber()
                             >= request.replicaClass().getNumber()) {
                 return null;
             } else {

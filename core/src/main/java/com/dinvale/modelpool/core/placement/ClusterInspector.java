@@ -4,7 +4,11 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.ArrayList;
-import java.util.List; import java.util.Map; import java.util.Set; import java.util.HashMap; import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the planner's state into immutable values for operators. */
 public final class ClusterInspector {
@@ -19,13 +23,17 @@ public final class ClusterInspector {
             List<ReplicaStatus> replicas) {}
 
     /** A replica class and a replica state, as keywords. */
-public record ReplicaKind(String replicaClass, String state) {}
+    public record ReplicaKind(String replicaClass, String state) {}
 
-/** Counts for metrics. {@code notableModels} are critical, lack part of their reserve, or have a stopped rollout. */
-public record Summary(Map<String, Integer> workersByState, Map<ReplicaKind, Integer> replicasByKind, List<ModelView> notableModels) {
-public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of()); }
+    /** Counts for metrics. {@code notableModels} are critical, lack part of their reserve, or have a stopped rollout. */
+    public record Summary(
+            Map<String, Integer> workersByState,
+            Map<ReplicaKind, Integer> replicasByKind,
+            List<ModelView> notableModels) {
+        public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of());
+    }
 
-private final ClusterState cluster;
+    private final ClusterState cluster;
 
     ClusterInspector(ClusterState cluster) {
         this.cluster = cluster;
@@ -36,40 +44,70 @@ private final ClusterState cluster;
     }
 
     public @Nullable WorkerView findWorker(String id) {
-WorkerState worker = cluster.workersById.get(id);
-return worker == null ? null : createView(worker); }
+        WorkerState worker = cluster.workersById.get(id);
+        return worker == null ? null : createView(worker);
+    }
 
-public List<ModelView> listModels() {
-return cluster.modelsByName.values().stream().map(this::describeModel).toList(); }
+    public List<ModelView> listModels() {
+        return cluster.modelsByName.values().stream().map(this::describeModel).toList();
+    }
 
-public @Nullable ModelView findModel(String name) {
-ModelState model = cluster.modelsByName.get(name);
-return model == null ? null : describeModel(model); }
+    public @Nullable ModelView findModel(String name) {
+        ModelState model = cluster.modelsByName.get(name);
+        return model == null ? null : describeModel(model);
+    }
 
-/** Returns the reserve that emptying the workers {@code workerIds} would break, or null if there is none. */
-public @Nullable String findBrokenReserve(Set<String> workerIds) { return DrainCheck.findBrokenReserve(cluster, workerIds); }
+    /** Returns the reserve that emptying the workers {@code workerIds} would break, or null if there is none. */
+    public @Nullable String findBrokenReserve(Set<String> workerIds) {
+        return DrainCheck.findBrokenReserve(cluster, workerIds);
+    }
 
-/** Returns the ids of the workers that are lost and have sent nothing for {@code nanos}. */
-public List<String> listLostWorkers(long nanos) {
-return cluster.workers.stream().filter(worker -> worker.lost && cluster.getNanos() - worker.lastMessageNanos >= nanos).map(worker -> worker.id).toList(); }
+    /** Returns the ids of the workers that are lost and have sent nothing for {@code nanos}. */
+    public List<String> listLostWorkers(long nanos) {
+        return cluster.workers.stream()
+                .filter(worker -> worker.lost && cluster.getNanos() - worker.lastMessageNanos >= nanos)
+                .map(worker -> worker.id)
+                .toList();
+    }
 
-public Summary createSummary() {
-Map<String, Integer> workers = new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0));
-Map<ReplicaKind, Integer> replicas = new HashMap<>();
-for (WorkerState worker : cluster.workers) {
-String state = worker.isResponsive() ? (worker.isLeaving() ? "cordoned" : "live") : (worker.lost ? "lost" : "suspect");
-workers.merge(state, 1, Integer::sum);
-for (Replica replica : worker.replicas) {
-replicas.merge(new ReplicaKind(EventLog.formatKeyword(replica.replicaClass), EventLog.formatKeyword(replica.state)), 1, Integer::sum); } }
-return new Summary(workers, replicas, cluster.models.stream().filter(ClusterInspector::isNotable).map(this::describeModel).toList()); }
+    public Summary createSummary() {
+        Map<String, Integer> workers = new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0));
+        Map<ReplicaKind, Integer> replicas = new HashMap<>();
+        for (WorkerState worker : cluster.workers) {
+            String state = worker.isResponsive()
+                    ? (worker.isLeaving() ? "cordoned" : "live")
+                    : (worker.lost ? "lost" : "suspect");
+            workers.merge(state, 1, Integer::sum);
+            for (Replica replica : worker.replicas) {
+                replicas.merge(
+                        new ReplicaKind(
+                                EventLog.formatKeyword(replica.replicaClass), EventLog.formatKeyword(replica.state)),
+                        1,
+                        Integer::sum);
+            }
+        }
+        return new Summary(
+                workers,
+                replicas,
+                cluster.models.stream()
+                        .filter(ClusterInspector::isNotable)
+                        .map(this::describeModel)
+                        .toList());
+    }
 
-private static boolean isNotable(ModelState model) {
-return model.isCritical() || model.rollout.blocked || model.rollout.getPhase() == Rollout.Phase.HALTED
-|| !ReservePlanner.isWhole(model, model.selectReplicas(replica -> replica.isPinned() && replica.isServing())); }
+    private static boolean isNotable(ModelState model) {
+        return model.isCritical()
+                || model.rollout.blocked
+                || model.rollout.getPhase() == Rollout.Phase.HALTED
+                || !ReservePlanner.isWhole(
+                        model, model.selectReplicas(replica -> replica.isPinned() && replica.isServing()));
+    }
 
-private ModelView describeModel(ModelState model) { return ModelDescriber.describeModel(model, cluster.getNanos()); }
+    private ModelView describeModel(ModelState model) {
+        return ModelDescriber.describeModel(model, cluster.getNanos());
+    }
 
-private static WorkerView createView(WorkerState worker) {
+    private static WorkerView createView(WorkerState worker) {
         List<ReplicaStatus> replicas = new ArrayList<>();
         for (Replica replica : worker.replicas) {
             replicas.add(ReplicaStatus.newBuilder()

@@ -38,7 +38,10 @@ final class Defragmenter {
         int remainingCount = workerCount;
         int missCount = 0;
         for (PinnedRoom room : rooms) {
-            if (remainingCount > 0 && missCount < MAX_MISS_COUNT && !room.holdsModel(model) && !usedDestinations.contains(room)) {
+            if (remainingCount > 0
+                    && missCount < MAX_MISS_COUNT
+                    && !room.holdsModel(model)
+                    && !usedDestinations.contains(room)) {
                 List<Replica> obstacles = selectObstacles(room);
                 obstacles.forEach(replica -> replica.startRetiring(cluster.getNanos()));
                 remainingCount -= obstacles.isEmpty() ? 0 : 1;
@@ -50,7 +53,8 @@ final class Defragmenter {
     /** Returns the replicas whose move would let the model fit; none if that is impossible. */
     private List<Replica> selectObstacles(PinnedRoom room) {
         List<Replica> movable = room.worker.replicas.stream()
-                .filter(replica -> replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
+                .filter(replica ->
+                        replica.isPinned() && replica.isReady() && replica.memoryBytes < model.getMemoryBytes())
                 .sorted(Comparator.comparing(replica -> replica.model.isCritical()))
                 .toList();
         List<Replica> obstacles = new ArrayList<>();
@@ -60,7 +64,8 @@ final class Defragmenter {
                 break;
             }
             destinations.stream()
-                    .filter(other -> other.canHold(replica.model) && other.worker.getSharedSlots() > replica.getExclusiveSlots())
+                    .filter(other ->
+                            other.canHold(replica.model) && other.worker.getSharedSlots() > replica.getExclusiveSlots())
                     .findFirst()
                     .ifPresent(other -> {
                         usedDestinations.add(other);

@@ -1,6 +1,8 @@
 package com.dinvale.modelpool.core.placement;
 
-import com.dinvale.modelpool.api.proto.ModelDemand; import java.util.LinkedHashMap; import java.util.Map;
+import com.dinvale.modelpool.api.proto.ModelDemand;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** One model's offered rate, from the reports of all gateways. It follows a surge at once, and ignores Poisson noise. */
 final class DemandEstimator {
@@ -9,18 +11,18 @@ final class DemandEstimator {
 
     private static final double REPORT_SECONDS = 0.05;
 
-/** A gateway that has not listed the model for this long has no traffic for it. */
-private static final long REPORT_EXPIRY_NANOS = 120_000_000;
+    /** A gateway that has not listed the model for this long has no traffic for it. */
+    private static final long REPORT_EXPIRY_NANOS = 120_000_000;
 
-private static final double SIGNIFICANT_DEVIATIONS = 3;
+    private static final double SIGNIFICANT_DEVIATIONS = 3;
 
-/** The rate of a gateway's last report, and the lower of that and the rate of the report before it. */
-private record GatewaySample(double rate, double sustainedRate, long nanos) {}
+    /** The rate of a gateway's last report, and the lower of that and the rate of the report before it. */
+    private record GatewaySample(double rate, double sustainedRate, long nanos) {}
 
-private final Map<String, GatewaySample> samplesByGateway = new LinkedHashMap<>();
+    private final Map<String, GatewaySample> samplesByGateway = new LinkedHashMap<>();
 
-/** As {@link #offered}, but raised at once by a surge. */
-private final DecayingRate estimate = new DecayingRate(2);
+    /** As {@link #offered}, but raised at once by a surge. */
+    private final DecayingRate estimate = new DecayingRate(2);
 
     final DecayingRate offered = new DecayingRate(2);
     final DecayingRate popularity = new DecayingRate(60);
@@ -38,12 +40,12 @@ private final DecayingRate estimate = new DecayingRate(2);
 
     void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
         // A surge must last for two reports. One burst does not count, nor does the backlog of a paused gateway.
-double rate = demand.getOfferedCount() / Math.max(intervalNanos / 1e9, REPORT_SECONDS / 2);
-GatewaySample previous = samplesByGateway.get(gatewayId);
-boolean consecutive = previous != null && nowNanos - previous.nanos() < REPORT_EXPIRY_NANOS;
-double sustainedRate = previous != null && consecutive ? Math.min(rate, previous.rate()) : 0;
-samplesByGateway.put(gatewayId, new GatewaySample(rate, sustainedRate, nowNanos));
-estimate.addCount(demand.getOfferedCount(), nowNanos);
+        double rate = demand.getOfferedCount() / Math.max(intervalNanos / 1e9, REPORT_SECONDS / 2);
+        GatewaySample previous = samplesByGateway.get(gatewayId);
+        boolean consecutive = previous != null && nowNanos - previous.nanos() < REPORT_EXPIRY_NANOS;
+        double sustainedRate = previous != null && consecutive ? Math.min(rate, previous.rate()) : 0;
+        samplesByGateway.put(gatewayId, new GatewaySample(rate, sustainedRate, nowNanos));
+        estimate.addCount(demand.getOfferedCount(), nowNanos);
         offered.addCount(demand.getOfferedCount(), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
         quotaRefusals.addCount(demand.getQuotaRefusalCount(), nowNanos);
@@ -68,13 +70,17 @@ estimate.addCount(demand.getOfferedCount(), nowNanos);
             return 0;
         }
         samplesByGateway.values().removeIf(sample -> nowNanos - sample.nanos() >= REPORT_EXPIRY_NANOS);
-double recent = 0;
-for (GatewaySample sample : samplesByGateway.values()) { recent += sample.sustainedRate(); }
-double mean = estimate.getRate(nowNanos);
-if (recent - mean > SIGNIFICANT_DEVIATIONS * Math.sqrt(Math.max(mean, 1 / REPORT_SECONDS) / (2 * REPORT_SECONDS))) {
-estimate.setRate(recent, nowNanos);
-return recent; }
-return Math.max(0.01, mean);
+        double recent = 0;
+        for (GatewaySample sample : samplesByGateway.values()) {
+            recent += sample.sustainedRate();
+        }
+        double mean = estimate.getRate(nowNanos);
+        if (recent - mean
+                > SIGNIFICANT_DEVIATIONS * Math.sqrt(Math.max(mean, 1 / REPORT_SECONDS) / (2 * REPORT_SECONDS))) {
+            estimate.setRate(recent, nowNanos);
+            return recent;
+        }
+        return Math.max(0.01, mean);
     }
 
     /** Events per second, weighted exponentially by age. */
@@ -89,10 +95,14 @@ return Math.max(0.01, mean);
 
         void addCount(double count, long nowNanos) {
             if (count > 0) {
-                setRate(getRate(nowNanos) + count / timeConstantSeconds, nowNanos); } }
+                setRate(getRate(nowNanos) + count / timeConstantSeconds, nowNanos);
+            }
+        }
 
-void setRate(double next, long nowNanos) { rate = next; updatedNanos = nowNanos; }
-
+        void setRate(double next, long nowNanos) {
+            rate = next;
+            updatedNanos = nowNanos;
+        }
 
         double getRate(long nowNanos) {
             return rate == 0 ? 0 : rate * StrictMath.exp((updatedNanos - nowNanos) / 1e9 / timeConstantSeconds);

@@ -16,13 +16,15 @@ final class DrainCheck {
                 .filter(worker -> worker.isSchedulable() && !workerIds.contains(worker.id))
                 .map(PinnedRoom::new)
                 .toList();
-        double unreservedSlots = rooms.stream().mapToDouble(room -> room.worker.getUnreservedSlots()).sum();
+        double unreservedSlots = rooms.stream()
+                .mapToDouble(room -> room.worker.getUnreservedSlots())
+                .sum();
         for (ModelState model : cluster.models) {
             if (model.countReplicas(replica -> replica.isPinned() && workerIds.contains(replica.worker.id)) == 0) {
                 continue;
             }
-            List<Replica> staying = model.selectReplicas(
-                    replica -> replica.isPinned() && !replica.worker.isLeaving() && !workerIds.contains(replica.worker.id));
+            List<Replica> staying = model.selectReplicas(replica ->
+                    replica.isPinned() && !replica.worker.isLeaving() && !workerIds.contains(replica.worker.id));
             List<PinnedRoom> destinations = rooms.stream()
                     .filter(room -> room.canHold(model))
                     .sorted(Comparator.comparingLong(PinnedRoom::getFreeBytes))

@@ -149,11 +149,16 @@ final class ElasticPlanner {
 
     /** Demotes the replicas that the peak of the last period did not need. They stay loaded until they are displaced. */
     private void scaleIn(ModelState model) {
-        if (cluster.getNanos() - model.scaleInNanos < DemandEstimator.IDLE_NANOS && model.busySlots > 0) { return; } double keptSlots = model.busySlots == 0 ? 0 : SCALE_IN_MARGIN * model.peakSlots;
+        if (cluster.getNanos() - model.scaleInNanos < DemandEstimator.IDLE_NANOS && model.busySlots > 0) {
+            return;
+        }
+        double keptSlots = model.busySlots == 0 ? 0 : SCALE_IN_MARGIN * model.peakSlots;
         model.scaleInNanos = cluster.getNanos();
         model.peakSlots = model.requiredSlots;
-        List<Replica> elastic = model.selectReplicas(replica ->
-                replica.replicaClass == ReplicaClass.ELASTIC && !replica.retiring && replica.worker.isAssignable());
+        List<Replica> elastic = model.selectReplicas(replica -> replica.replicaClass == ReplicaClass.ELASTIC
+                && !replica.retiring
+                && replica.worker.isAssignable()
+                && !replica.isCanary());
         elastic.sort(Comparator.comparingDouble(ElasticPlanner::estimateSlots));
         for (Replica replica : elastic) {
             double slots = estimateSlots(replica);
@@ -217,10 +222,13 @@ final class ElasticPlanner {
         if (model.replicas.stream().allMatch(model::isOutdated) && cluster.getNanos() - model.elasticRetryNanos >= 0) {
             ReplicaRequest request = new ReplicaRequest(
                     model, model.rollout.activeDigest, ReplicaClass.ELASTIC, 0, ReplicaRequest.Mode.SUCCEED, "rollout");
-            model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null && !model.isFailingToLoad();
+            model.rollout.blocked =
+                    placer.startSearch(request, 1, 1).placeReplica(0) == null && !model.isFailingToLoad();
             if (model.rollout.blocked) {
                 model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
-}}}
+            }
+        }
+    }
 
     private void evictExcess(ModelState model) {
         int excessCount = model.countReplicas(

@@ -35,7 +35,9 @@ final class ModelDescriber {
                 model.countReplicas(replica -> replica.replicaClass == ReplicaClass.ELASTIC && replica.isServing()),
                 model.countReplicas(replica -> replica.isStandby() && replica.isServing()));
         Limit limit = findLimit(model, traffic, replicas, nowNanos);
-        PlacementEvent failure = model.lastFailure; return new ModelView( model.name,
+        PlacementEvent failure = model.lastFailure;
+        return new ModelView(
+                model.name,
                 EventLog.formatKeyword(model.policy.getPriority()),
                 limit.name(),
                 limit.explanation(),
@@ -54,7 +56,14 @@ final class ModelDescriber {
                                 model.countReplicas(replica -> replica.digest.equals(digest) && replica.isServing()),
                                 model.countReplicas(replica -> replica.digest.equals(digest) && !replica.isReady())))
                         .toList(),
-                failure == null ? null : new ModelView.Failure(failure.worker(), failure.digest(), failure.cause(), failure.message(), (nowNanos - failure.nanos()) / 1_000_000_000));
+                failure == null
+                        ? null
+                        : new ModelView.Failure(
+                                failure.worker(),
+                                failure.digest(),
+                                failure.cause(),
+                                failure.message(),
+                                (nowNanos - failure.nanos()) / 1_000_000_000));
     }
 
     private static double roundValue(double value) {
@@ -84,7 +93,8 @@ final class ModelDescriber {
                 reason);
     }
 
-    private static Limit findLimit(ModelState model, ModelView.Traffic traffic, ModelView.Replicas replicas, long nowNanos) {
+    private static Limit findLimit(
+            ModelState model, ModelView.Traffic traffic, ModelView.Replicas replicas, long nowNanos) {
         if (model.rollout.getTargetDigest().isEmpty()) {
             return new Limit("no_digest", "no digest is approved, so every request is refused with NO_CAPACITY");
         }
@@ -119,7 +129,11 @@ final class ModelDescriber {
         return new Limit(
                 "capacity",
                 shortfall
-                        + String.format(Locale.ROOT, "the demand needs %.1f slots and its replicas can get %.1f", traffic.requiredSlots(), traffic.suppliedSlots())
+                        + String.format(
+                                Locale.ROOT,
+                                "the demand needs %.1f slots and its replicas can get %.1f",
+                                traffic.requiredSlots(),
+                                traffic.suppliedSlots())
                         + (model.elasticIncomplete ? "; no other worker has room" : ""));
     }
 }

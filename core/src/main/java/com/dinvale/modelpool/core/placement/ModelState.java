@@ -133,10 +133,11 @@ final class ModelState {
     }
 
     boolean isFailingToLoad() {
-Backoff backoff = backoffsByDigest.get(rollout.getTargetDigest());
-return backoff != null && backoff.isActive(); }
+        Backoff backoff = backoffsByDigest.get(rollout.getTargetDigest());
+        return backoff != null && backoff.isActive();
+    }
 
-/** Returns how many loads of {@code digest} may start: one at a time, with delays, while its loads keep failing. */
+    /** Returns how many loads of {@code digest} may start: one at a time, with delays, while its loads keep failing. */
     int getLoadLimit(String digest, long nowNanos) {
         Backoff backoff = backoffsByDigest.get(digest);
         if (backoff == null || !backoff.isActive()) {

@@ -20,8 +20,8 @@ public record ModelView(
         RolloutState rollout,
         List<DigestReplicas> digests,
         @Nullable Failure lastFailure) {
-/** The last replica that failed to load, crashed or hung. */
-public record Failure(String worker, String digest, String cause, String message, long ageSeconds) {}
+    /** The last replica that failed to load, crashed or hung. */
+    public record Failure(String worker, String digest, String cause, String message, long ageSeconds) {}
 
     /** {@code desired} counts what the reserve and the demand need; the classes count ready replicas. */
     public record Replicas(int desired, int ready, int loading, int pinned, int elastic, int standby) {}

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds the cheapest workers for replicas, and carries out the evictions and loads. */
 final class Placer {
     /** Bounds the duration of a round. Work beyond it continues in the next one. */
-    private static final int EVALUATIONS_PER_ROUND = 40_000;
+    private static final int EVALUATIONS_PER_ROUND = 20_000;
 
-    /** Unpinned replicas are chosen among this many feasible workers, plus a multiple of the number requested. */
+    /** Replicas are chosen among this many feasible workers, plus a multiple of the number requested. */
     private static final int MIN_SAMPLE_SIZE = 256;
+
+    private static final int MIN_PINNED_SAMPLE_SIZE = 1024;
 
     private final ClusterState cluster;
     private final Function<String, Set<String>> cachingWorkers;
@@ -92,7 +94,7 @@ final class Placer {
                 }
             }
             List<WorkerState> workers = cluster.workers;
-            long sampleSize = request.isPinned() ? Long.MAX_VALUE : MIN_SAMPLE_SIZE + 4L * expectedCount;
+            long sampleSize = (request.isPinned() ? MIN_PINNED_SAMPLE_SIZE : MIN_SAMPLE_SIZE) + 4L * expectedCount;
             for (int count = 0; remainingLoads > 0 && sampleSize > 0 && count < workers.size(); count++) {
                 scanIndex = (scanIndex + 1) % workers.size();
                 remainingEvaluations--;
@@ -145,7 +147,7 @@ final class Placer {
             for (Replica victim : candidate.victims()) {
                 victim.model.residentSlots *= 1 - 1.0 / victim.model.replicas.size();
                 Eviction.Cause cause = victim.model == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
-cluster.evictReplica(victim, cause, "for a replica of " + model.name);
+                cluster.evictReplica(victim, cause, "for a replica of " + model.name);
             }
             double slots = candidate.inheritsReserve() ? 0 : requestedSlots;
             if (model.isCritical() && slots > 0 && limitReserve(worker, model, slots) == 0) {

@@ -130,14 +130,13 @@ public final class Planner {
     }
 
     /** Forgets a worker, unless it is live. */
- public void removeWorker(String workerId) {
+    public void removeWorker(String workerId) {
         WorkerState worker = cluster.workersById.get(workerId);
         if (worker != null && worker.lost) {
             cluster.workersById.remove(workerId);
             cluster.workers.remove(worker);
             cluster.events.addWorkerEvent(worker, "removed", "");
         }
-        
     }
 
     /** Returns the workers that can take replicas. */

@@ -1,10 +1,9 @@
 package com.dinvale.modelpool.core.placement;
 
-import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List; import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** Keeps each model's pinned replicas and reserved slots whole, and moves them to its target digest. */
 final class ReservePlanner {
@@ -16,17 +15,17 @@ final class ReservePlanner {
 
     private static final long MIN_SILENCE_NANOS = 1_350_000_000;
 
-    
-
     static final double TOLERANCE = 1e-6;
 
     private final ClusterState cluster;
-    private final Placer placer; private final ReserveReleaser releaser;
+    private final Placer placer;
+    private final ReserveReleaser releaser;
     private long nextDefragmentationNanos;
 
     ReservePlanner(ClusterState cluster, Placer placer) {
         this.cluster = cluster;
-        this.placer = placer; releaser = new ReserveReleaser(cluster);
+        this.placer = placer;
+        releaser = new ReserveReleaser(cluster);
         nextDefragmentationNanos = cluster.getNanos();
     }
 
@@ -39,9 +38,12 @@ final class ReservePlanner {
     }
 
     static boolean isWhole(ModelState model, List<Replica> pinned) {
-        return isWhole(model, pinned.size(), sumSlots(pinned)); }
+        return isWhole(model, pinned.size(), sumSlots(pinned));
+    }
 
-private static boolean isWhole(ModelState model, int count, double slots) { return count >= model.getReserveReplicas() && slots >= model.getReserveSlots() - TOLERANCE; }
+    private static boolean isWhole(ModelState model, int count, double slots) {
+        return count >= model.getReserveReplicas() && slots >= model.getReserveSlots() - TOLERANCE;
+    }
 
     /**
      * Returns for how long a silent worker's replicas are waited for before others are loaded. A critical model waits
@@ -90,7 +92,8 @@ private static boolean isWhole(ModelState model, int count, double slots) { retu
             return;
         }
         convertReserves(model);
-        releaser.releaseReplicas(model); releaser.trimSlots(model);
+        releaser.releaseReplicas(model);
+        releaser.trimSlots(model);
         if (cluster.getNanos() - model.reserveRetryNanos < 0) {
             model.reserveIncomplete = true;
             return;
@@ -152,20 +155,17 @@ private static boolean isWhole(ModelState model, int count, double slots) { retu
     }
 
     /** Adds to {@code pinned} until it is a whole reserve or has {@code maxCount} replicas. */
-    private void addReplicas(
-            ModelState model,
-            List<Replica> pinned,
-            ReplicaRequest.Mode mode, int maxCount) {
+    private void addReplicas(ModelState model, List<Replica> pinned, ReplicaRequest.Mode mode, int maxCount) {
         if (pinned.size() >= maxCount) {
             return;
         }
         double slots = sumSlots(pinned);
         int reserveCount = model.getReserveReplicas();
         double slotsPerReplica = computeSlotsPerReplica(model, pinned.size(), slots);
-        ReplicaRequest request = new ReplicaRequest(model, model.rollout.getSafeDigest(), ReplicaClass.PINNED, slotsPerReplica, mode, "reserve");
+        ReplicaRequest request = new ReplicaRequest(
+                model, model.rollout.getSafeDigest(), ReplicaClass.PINNED, slotsPerReplica, mode, "reserve");
         Placer.Search search = placer.startSearch(request, maxCount - pinned.size(), Integer.MAX_VALUE);
-        while (pinned.size() < maxCount
-                && !isWhole(model, pinned.size(), slots)) {
+        while (pinned.size() < maxCount && !isWhole(model, pinned.size(), slots)) {
             boolean extra = pinned.size() >= reserveCount;
             if (extra && !hasReservableSlots(model)) {
                 return;
@@ -227,30 +227,50 @@ private static boolean isWhole(ModelState model, int count, double slots) { retu
         long nowNanos = cluster.getNanos();
         // If this model was itself making room, there is none for its successors after all.
         model.selectReplicas(Replica::isPinned).forEach(replica -> replica.retiring = false);
-        if (!model.isFailingToLoad()
-                && nowNanos - nextDefragmentationNanos >= 0) {
+        if (!model.isFailingToLoad() && nowNanos - nextDefragmentationNanos >= 0) {
             nextDefragmentationNanos = nowNanos + DEFRAGMENTATION_PERIOD_NANOS;
             new Defragmenter(cluster, model).retireObstacles(count);
         }
     }
 
-/** Loads the next batch of the target digest: a twentieth as canaries, then half at a time. Returns false without room. */
-private boolean startSuccessors(ModelState model, long silenceLimit) {
-List<Replica> staying = selectStaying(model, silenceLimit);
-int outdatedCount = 0; int pendingCount = 0; double currentSlots = 0; double largestSlots = 0;
-for (Replica replica : staying) {
- if (model.isOutdated(replica)) { outdatedCount++; largestSlots = Math.max(largestSlots, replica.reservedSlots); }
- else { Replica predecessor = replica.findPredecessor();
-   currentSlots += replica.reservedSlots + (predecessor == null ? 0 : predecessor.reservedSlots);
-   pendingCount += replica.isEstablished(cluster.getNanos()) ? 0 : 1; } }
-int currentCount = staying.size() - outdatedCount;
-int batchSize = Math.ceilDiv(model.getReserveReplicas(), model.rollout.isCanaryPending() ? 20 : 2);
-int count = Math.min(batchSize, outdatedCount) - pendingCount;
-if (count <= 0 || isWhole(model, currentCount, currentSlots)) { return true; }
-double slots = Math.min(largestSlots, computeSlotsPerReplica(model, currentCount, currentSlots));
-ReplicaRequest request = new ReplicaRequest(model, model.rollout.getTargetDigest(), ReplicaClass.PINNED, slots, ReplicaRequest.Mode.SUCCEED, "rollout");
-Placer.Search search = placer.startSearch(request, count, Integer.MAX_VALUE);
-int placedCount = 0;
-while (placedCount < count && !isWhole(model, currentCount + placedCount, currentSlots + placedCount * slots) && search.placeReplica(slots) != null) { placedCount++; }
-return placedCount + pendingCount > 0 || model.isFailingToLoad(); }
+    /** Loads the next batch of the target digest: a twentieth as canaries, then half at a time. Returns false without room. */
+    private boolean startSuccessors(ModelState model, long silenceLimit) {
+        List<Replica> staying = selectStaying(model, silenceLimit);
+        int outdatedCount = 0;
+        int pendingCount = 0;
+        double currentSlots = 0;
+        double largestSlots = 0;
+        for (Replica replica : staying) {
+            if (model.isOutdated(replica)) {
+                outdatedCount++;
+                largestSlots = Math.max(largestSlots, replica.reservedSlots);
+            } else {
+                Replica predecessor = replica.findPredecessor();
+                currentSlots += replica.reservedSlots + (predecessor == null ? 0 : predecessor.reservedSlots);
+                pendingCount += replica.isEstablished(cluster.getNanos()) ? 0 : 1;
+            }
+        }
+        int currentCount = staying.size() - outdatedCount;
+        int batchSize = Math.ceilDiv(model.getReserveReplicas(), model.rollout.isCanaryPending() ? 20 : 2);
+        int count = Math.min(batchSize, outdatedCount) - pendingCount;
+        if (count <= 0 || isWhole(model, currentCount, currentSlots)) {
+            return true;
+        }
+        double slots = Math.min(largestSlots, computeSlotsPerReplica(model, currentCount, currentSlots));
+        ReplicaRequest request = new ReplicaRequest(
+                model,
+                model.rollout.getTargetDigest(),
+                ReplicaClass.PINNED,
+                slots,
+                ReplicaRequest.Mode.SUCCEED,
+                "rollout");
+        Placer.Search search = placer.startSearch(request, count, Integer.MAX_VALUE);
+        int placedCount = 0;
+        while (placedCount < count
+                && !isWhole(model, currentCount + placedCount, currentSlots + placedCount * slots)
+                && search.placeReplica(slots) != null) {
+            placedCount++;
+        }
+        return placedCount + pendingCount > 0 || model.isFailingToLoad();
+    }
 }

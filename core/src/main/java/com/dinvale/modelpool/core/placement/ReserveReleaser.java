@@ -12,9 +12,11 @@ import java.util.List;
 
 /** Gives up pinned replicas and reserved slots, but only those without which the reserve is still whole. */
 final class ReserveReleaser {
-private final ClusterState cluster;
+    private final ClusterState cluster;
 
-ReserveReleaser(ClusterState cluster) { this.cluster = cluster; }
+    ReserveReleaser(ClusterState cluster) {
+        this.cluster = cluster;
+    }
 
     private static boolean isReplaced(Replica replica) {
         return replica.isLeaving() || (replica.model.isOutdated(replica) && !replica.model.rollout.isCanaryPending());
@@ -27,7 +29,8 @@ ReserveReleaser(ClusterState cluster) { this.cluster = cluster; }
             return;
         }
         // Nothing but time establishes a replica that has just become ready.
-        model.reserveChanged |= pinned.stream().anyMatch(replica -> replica.isServing() && !replica.isEstablished(cluster.getNanos()));
+        model.reserveChanged |=
+                pinned.stream().anyMatch(replica -> replica.isServing() && !replica.isEstablished(cluster.getNanos()));
         for (Replica replica : pinned) {
             Replica successor = model.isOutdated(replica) ? replica.findSuccessor() : null;
             if (successor != null && successor.isEstablished(cluster.getNanos()) && replica.worker.isAssignable()) {
@@ -46,11 +49,12 @@ ReserveReleaser(ClusterState cluster) { this.cluster = cluster; }
         // A successor that waits beside its predecessor does not stand in for any other replica.
         pinned = model.selectReplicas(replica -> replica.isPinned() && replica.findPredecessor() == null);
         List<Replica> established = new ArrayList<>();
-        pinned.stream().filter(replica -> replica.isEstablished(cluster.getNanos())).forEach(established::add);
+        pinned.stream()
+                .filter(replica -> replica.isEstablished(cluster.getNanos()))
+                .forEach(established::add);
         releaseEstablished(model, established);
         cancelSurplusLoads(model);
     }
-
 
     private void releaseEstablished(ModelState model, List<Replica> established) {
         int count = established.size();
@@ -115,7 +119,9 @@ ReserveReleaser(ClusterState cluster) { this.cluster = cluster; }
         boolean releasePending = holders.size() > model.getReserveReplicas()
                 && model.replicas.stream()
                         .anyMatch(replica -> replica.isPinned()
-                                && (replica.isLeaving() || model.isOutdated(replica) || !replica.isEstablished(cluster.getNanos())));
+                                && (replica.isLeaving()
+                                        || model.isOutdated(replica)
+                                        || !replica.isEstablished(cluster.getNanos())));
         if (releasePending) {
             return;
         }

@@ -65,7 +65,8 @@ final class VictimSelector {
             } else {
                 victims.add(replica);
                 cost += eligible.get(index).cost();
-                pressure += replica.isStandby() || replica.model == request.model() ? 0 : computePressureWithout(replica);
+                pressure +=
+                        replica.isStandby() || replica.model == request.model() ? 0 : computePressureWithout(replica);
             }
         }
         ModelState model = request.model();
@@ -76,11 +77,17 @@ final class VictimSelector {
     }
 
     private static boolean isEvictable(Replica replica, ReplicaRequest request, long nowNanos) {
-        if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED ) { return false; }
-if (replica.model == request.model()) {
-// An unpinned replica gives way to a successor, unless a busy model would be left without any.
-ModelState model = replica.model;
-return !request.isStandby() && model.isOutdated(replica) && !replica.digest.equals(request.digest()) && (model.busySlots == 0 || model.replicas.size() > 1); }
+        if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED) {
+            return false;
+        }
+        if (replica.model == request.model()) {
+            // An unpinned replica gives way to a successor, unless a busy model would be left without any.
+            ModelState model = replica.model;
+            return !request.isStandby()
+                    && model.isOutdated(replica)
+                    && !replica.digest.equals(request.digest())
+                    && (model.busySlots == 0 || model.replicas.size() > 1);
+        }
         if (request.isStandby()) {
             return replica.isStandby() && yieldsToStandby(replica, request.model(), nowNanos);
         }
@@ -88,6 +95,7 @@ return !request.isStandby() && model.isOutdated(replica) && !replica.digest.equa
             return true;
         }
         return replica.isReady()
+                && !replica.isCanary()
                 && nowNanos - replica.readyNanos >= Math.max(MIN_RESIDENCY_NANOS, 2 * replica.model.loadNanos);
     }
 

@@ -19,10 +19,13 @@ final class LedgerPool {
     LedgerPool(long seed, double scale, int smallCount) {
         this.scale = scale;
         pool = new SimulatedPool(seed);
-        receipt = pool.createModel(RECEIPT, Priority.CRITICAL, 512, 30, 160 * scale, scaleCount(160)).setQuotaRate(3600 * scale);
-        invoice = pool.createModel(INVOICE, Priority.BULK, 2048, 100, 70 * scale, scaleCount(40)).setQuotaRate(5500 * scale);
+        receipt = pool.createModel(RECEIPT, Priority.CRITICAL, 512, 30, 160 * scale, scaleCount(160))
+                .setQuotaRate(3600 * scale);
+        invoice = pool.createModel(INVOICE, Priority.BULK, 2048, 100, 70 * scale, scaleCount(40))
+                .setQuotaRate(5500 * scale);
         smallModels = IntStream.range(0, smallCount)
-                .mapToObj(index -> pool.createModel("small-" + index, Priority.STANDARD, 256, 20, 0.5, 2).setQuotaRate(1600 * scale))
+                .mapToObj(index -> pool.createModel("small-" + index, Priority.STANDARD, 256, 20, 0.5, 2)
+                        .setQuotaRate(1600 * scale))
                 .toList();
     }
 

@@ -21,14 +21,22 @@ final class PlannerBenchmark {
         double scale = Double.parseDouble(arguments[0]);
         LedgerPool ledger = new LedgerPool(1, scale, Integer.parseInt(arguments[1]));
         int pinnedCount = Integer.parseInt(arguments[2]);
-        ledger.smallModels.forEach(model -> model.setReserveReplicas(pinnedCount).setReserveSlots(pinnedCount / 4.0).setStandbyReplicas(pinnedCount == 0 ? 0 : 15));
+        ledger.smallModels.forEach(model -> model.setReserveReplicas(pinnedCount)
+                .setReserveSlots(pinnedCount / 4.0)
+                .setStandbyReplicas(pinnedCount == 0 ? 0 : 15));
         SimulatedPool pool = ledger.pool;
         PlannerBenchmark benchmark = new PlannerBenchmark();
         pool.roundListener = benchmark.roundNanos::add;
         benchmark.timePhase("start", pool, 0, () -> ledger.start(500, pinnedCount == 0 ? 1.5 : 1.1));
         benchmark.timePhase("steady", pool, 10, () -> {});
         benchmark.timePhase("surge", pool, 8, () -> pool.ratesByModel.put(INVOICE, 6000 * scale));
-        benchmark.timePhase("kill", pool, 8, () -> pool.listHolders(RECEIPT).subList(0, ledger.scaleCount(40)).forEach(SimulatedWorker::kill));
+        benchmark.timePhase(
+                "kill",
+                pool,
+                8,
+                () -> pool.listHolders(RECEIPT)
+                        .subList(0, ledger.scaleCount(40))
+                        .forEach(SimulatedWorker::kill));
         benchmark.timePhase("rollout", pool, 15, () -> pool.startRollout(RECEIPT, "receipt.1"));
         benchmark.timePhase("leader", pool, 8, () -> pool.replaceLeader(2));
     }

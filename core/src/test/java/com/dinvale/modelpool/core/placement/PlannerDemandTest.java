@@ -26,7 +26,12 @@ class PlannerDemandTest {
     }
 
     private void reportDemand(ModelDemand.Builder demand) {
-        pool.planner.onDemandReport("other", DemandReport.newBuilder().setIntervalNanos(50_000_000).addModels(demand).build());
+        pool.planner.onDemandReport(
+                "other",
+                DemandReport.newBuilder()
+                        .setIntervalNanos(50_000_000)
+                        .addModels(demand)
+                        .build());
     }
 
     @Test
@@ -43,7 +48,11 @@ class PlannerDemandTest {
 
     @Test
     void quotaAndMaxReplicasCapTheScaleOut() {
-        startPool(40, 3, createModel("quota", Priority.STANDARD).setQuotaRate(40), createModel("capped", Priority.STANDARD).setMaxReplicas(2));
+        startPool(
+                40,
+                3,
+                createModel("quota", Priority.STANDARD).setQuotaRate(40),
+                createModel("capped", Priority.STANDARD).setMaxReplicas(2));
 
         pool.ratesByModel.putAll(Map.of("quota", 2000.0, "capped", 2000.0));
         pool.advanceSeconds(20);
@@ -75,7 +84,9 @@ class PlannerDemandTest {
         pool.advanceSeconds(20);
         int readyCount = pool.listReady("model").size();
 
-        pool.scheduler.scheduleRepeating(200_000_000, () -> reportDemand(ModelDemand.newBuilder().setModel("model").setCapacityRefusalCount(2)));
+        pool.scheduler.scheduleRepeating(
+                200_000_000,
+                () -> reportDemand(ModelDemand.newBuilder().setModel("model").setCapacityRefusalCount(2)));
         pool.advanceSeconds(7);
 
         assertThat(pool.listReady("model")).hasSizeGreaterThan(readyCount);
@@ -101,8 +112,12 @@ class PlannerDemandTest {
     /** Twice as many equally busy models as places must not evict one another in turn. */
     @Test
     void oversubscriptionKeepsTheMinimumResidency() {
-        List<String> names = IntStream.range(0, 16).mapToObj(index -> "model-" + index).toList();
-        startPool(4, 2, names.stream().map(name -> createModel(name, Priority.STANDARD)).toArray(ModelPolicy.Builder[]::new));
+        List<String> names =
+                IntStream.range(0, 16).mapToObj(index -> "model-" + index).toList();
+        startPool(
+                4,
+                2,
+                names.stream().map(name -> createModel(name, Priority.STANDARD)).toArray(ModelPolicy.Builder[]::new));
 
         names.forEach(name -> pool.ratesByModel.put(name, 3.0));
         pool.advanceSeconds(60);
@@ -113,7 +128,8 @@ class PlannerDemandTest {
             if (event.kind() == PlacementEvent.Kind.READY) {
                 readyNanos.put(key, event.nanos());
             } else if (event.kind() == PlacementEvent.Kind.EVICTION) {
-                assertThat(readyNanos.remove(key)).isLessThanOrEqualTo(event.nanos() - VictimSelector.MIN_RESIDENCY_NANOS);
+                assertThat(readyNanos.remove(key))
+                        .isLessThanOrEqualTo(event.nanos() - VictimSelector.MIN_RESIDENCY_NANOS);
             }
         }
         assertThat(readyNanos).hasSizeGreaterThanOrEqualTo(7);

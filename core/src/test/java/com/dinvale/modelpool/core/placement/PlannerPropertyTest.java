@@ -45,16 +45,26 @@ class PlannerPropertyTest {
             String name = model.getName();
             ModelView view = pool.describeModel(name);
             assertThat(pool.isReserveWhole(name)).as("seed %d: %s", seed, view).isTrue();
-            assertThat(pool.sumReservedSlots(name)).as("seed %d: %s", seed, view).isLessThan(Math.ceil(model.getReserveSlots()) + 1e-5);
-            assertThat(view.replicas().ready()).as("seed %d: %s", seed, view).isEqualTo(pool.listReady(name).size());
+            assertThat(pool.sumReservedSlots(name))
+                    .as("seed %d: %s", seed, view)
+                    .isLessThan(Math.ceil(model.getReserveSlots()) + 1e-5);
+            assertThat(view.replicas().ready())
+                    .as("seed %d: %s", seed, view)
+                    .isEqualTo(pool.listReady(name).size());
             if (!view.rollout().blocked() && !pool.unloadableDigests.contains(model.getActiveDigest())) {
-                assertThat(pool.listReady(name)).as("seed %d: %s", seed, view).allMatch(replica -> replica.getDigest().equals(model.getActiveDigest()));
+                assertThat(pool.listReady(name))
+                        .as("seed %d: %s", seed, view)
+                        .allMatch(replica -> replica.getDigest().equals(model.getActiveDigest()));
             }
         }
         long eventCount = pool.planner.getEvents().getLastSequence();
         pool.advanceSeconds(20);
-        assertThat(pool.listEvents().stream().skip(eventCount).limit(6)).as("seed %d", seed).isEmpty();
-        assertThat(pool.rejections).as("seed %d", seed).allMatch(message -> message.contains("terminating") || message.contains("approve"));
+        assertThat(pool.listEvents().stream().skip(eventCount).limit(6))
+                .as("seed %d", seed)
+                .isEmpty();
+        assertThat(pool.rejections)
+                .as("seed %d", seed)
+                .allMatch(message -> message.contains("terminating") || message.contains("approve"));
     }
 
     /** The reserves take at most about half of the slots, places and memory. */
@@ -70,9 +80,16 @@ class PlannerPropertyTest {
             remainingReplicas -= replicas;
             remainingSlots -= Math.ceil(slots);
             long mebibytes = index == 0 ? random.nextInt(1024, 2900) : 128L << random.nextInt(3);
-            ModelPolicy.Builder model = pool.createModel("model-" + index, PRIORITIES.get(random.nextInt(3)), mebibytes, random.nextInt(10, 200), slots, replicas)
+            ModelPolicy.Builder model = pool.createModel(
+                            "model-" + index,
+                            PRIORITIES.get(random.nextInt(3)),
+                            mebibytes,
+                            random.nextInt(10, 200),
+                            slots,
+                            replicas)
                     .setQuotaRate(random.nextInt(10, 1000));
-            models.add(random.nextBoolean() ? model.clearStandbyReplicas() : model.setStandbyReplicas(random.nextInt(4)));
+            models.add(
+                    random.nextBoolean() ? model.clearStandbyReplicas() : model.setStandbyReplicas(random.nextInt(4)));
         }
         pool.addModels(models.toArray(ModelPolicy.Builder[]::new));
         return models.stream().map(ModelPolicy.Builder::getName).toList();

@@ -31,8 +31,12 @@ class PlannerReserveTest {
     void roundsExclusiveSlotsUpAndSplitsSharesEvenly() {
         startPool(6, createCritical(2.2, 2), pool.createModel("shared", Priority.STANDARD, 256, 20, 0.5, 2));
 
-        assertThat(pool.listPinned("critical")).extracting(ReplicaStatus::getExclusiveSlots).containsExactlyInAnyOrder(1, 2);
-        assertThat(pool.listPinned("shared")).extracting(ReplicaStatus::getReservedShare).containsExactly(0.25, 0.25);
+        assertThat(pool.listPinned("critical"))
+                .extracting(ReplicaStatus::getExclusiveSlots)
+                .containsExactlyInAnyOrder(1, 2);
+        assertThat(pool.listPinned("shared"))
+                .extracting(ReplicaStatus::getReservedShare)
+                .containsExactly(0.25, 0.25);
         assertThat(pool.listHolders("shared")).allMatch(worker -> worker.getSharedSlots() > 0);
     }
 
@@ -51,7 +55,9 @@ class PlannerReserveTest {
         pool.addWorkers(3, SPEC.toBuilder().setZone("c").build());
         startPool(0, createCritical(6, 6));
 
-        assertThat(pool.listHolders("critical").stream().collect(Collectors.groupingBy(worker -> worker.spec.getZone(), Collectors.counting())).values())
+        assertThat(pool.listHolders("critical").stream()
+                        .collect(Collectors.groupingBy(worker -> worker.spec.getZone(), Collectors.counting()))
+                        .values())
                 .containsExactly(2L, 2L, 2L);
     }
 
@@ -69,7 +75,10 @@ class PlannerReserveTest {
         int loadCount = pool.loadCount;
 
         pool.listHolders("critical").subList(0, 2).forEach(worker -> worker.pause(1_000_000_000));
-        pool.listHolders("shared").stream().filter(worker -> worker.getSharedSlots() == 2).limit(2).forEach(worker -> worker.pause(2_000_000_000));
+        pool.listHolders("shared").stream()
+                .filter(worker -> worker.getSharedSlots() == 2)
+                .limit(2)
+                .forEach(worker -> worker.pause(2_000_000_000));
         pool.advanceSeconds(10);
 
         assertThat(pool.loadCount).isEqualTo(loadCount);
@@ -130,7 +139,11 @@ class PlannerReserveTest {
 
     @Test
     void movesScatteredPinnedReplicasToMakeRoomForALargeOne() {
-        startPool(6, IntStream.range(0, 6).mapToObj(index -> pool.createModel("small-" + index, Priority.STANDARD, 512, 20, 0.2, 1)).toArray(ModelPolicy.Builder[]::new));
+        startPool(
+                6,
+                IntStream.range(0, 6)
+                        .mapToObj(index -> pool.createModel("small-" + index, Priority.STANDARD, 512, 20, 0.2, 1))
+                        .toArray(ModelPolicy.Builder[]::new));
 
         pool.addModels(pool.createModel("large", Priority.BULK, 3000, 100, 2, 2));
 
@@ -147,11 +160,15 @@ class PlannerReserveTest {
 
         pool.updateModel("critical", model -> model.setReserveReplicas(2).setReserveSlots(1));
         pool.waitUntilSettled();
-        assertThat(pool.listPinned("critical")).extracting(ReplicaStatus::getExclusiveSlots).containsExactlyInAnyOrder(0, 1);
+        assertThat(pool.listPinned("critical"))
+                .extracting(ReplicaStatus::getExclusiveSlots)
+                .containsExactlyInAnyOrder(0, 1);
 
         pool.updateModel("critical", model -> model.setPriority(Priority.STANDARD));
         pool.waitUntilSettled();
-        assertThat(pool.listPinned("critical")).extracting(ReplicaStatus::getReservedShare).containsExactly(0.5, 0.5);
+        assertThat(pool.listPinned("critical"))
+                .extracting(ReplicaStatus::getReservedShare)
+                .containsExactly(0.5, 0.5);
         assertThat(pool.evictionCount).isZero();
     }
 
@@ -177,7 +194,8 @@ class PlannerReserveTest {
     @Test
     void drainCheckNamesTheReserveThatWouldBreak() {
         startPool(4, createCritical(3, 3));
-        List<String> holders = pool.listHolders("critical").stream().map(worker -> worker.id).toList();
+        List<String> holders =
+                pool.listHolders("critical").stream().map(worker -> worker.id).toList();
         ClusterInspector inspector = pool.planner.createInspector();
 
         assertThat(inspector.findBrokenReserve(Set.of(holders.get(0)))).isNull();

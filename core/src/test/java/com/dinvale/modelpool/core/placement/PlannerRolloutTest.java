@@ -46,7 +46,8 @@ class PlannerRolloutTest {
         "4, STANDARD, 2048, 0, 0",
         "40, CRITICAL, 512, 16, 16"
     })
-    void replacesEveryReplicaWithTheReserveWhole(int workerCount, Priority priority, long mebibytes, double slots, int replicas) {
+    void replacesEveryReplicaWithTheReserveWhole(
+            int workerCount, Priority priority, long mebibytes, double slots, int replicas) {
         startPool(workerCount, priority, mebibytes, slots, replicas);
 
         pool.startRollout(MODEL, "model.1");
@@ -110,7 +111,8 @@ class PlannerRolloutTest {
         pool.startRollout(MODEL, "model.1");
         pool.revokePrevious(MODEL);
 
-        assertThat(pool.advanceUntil(() -> pool.countReady(MODEL, "model.1") == 8)).isLessThan(5);
+        assertThat(pool.advanceUntil(() -> pool.countReady(MODEL, "model.1") == 8))
+                .isLessThan(5);
     }
 
     @Test

@@ -63,7 +63,9 @@ class PlannerScenarioTest {
 
         pool.ratesByModel.put(INVOICE, 6000 * scale);
         pool.advanceSeconds(3);
-        List<SimulatedWorker> pinned = pool.listHolders(RECEIPT).stream().filter(worker -> worker.getSharedSlots() == 1).toList();
+        List<SimulatedWorker> pinned = pool.listHolders(RECEIPT).stream()
+                .filter(worker -> worker.getSharedSlots() == 1)
+                .toList();
         pinned.subList(0, ledger.scaleCount(40)).forEach(worker -> worker.pause(PAUSE_NANOS));
 
         assertThat(pool.advanceUntil(() -> pool.isReserveWhole(RECEIPT))).isLessThanOrEqualTo(1);
@@ -75,7 +77,11 @@ class PlannerScenarioTest {
     @ValueSource(doubles = {0.1, 1})
     void modelThatDoesNotFitBesideReceiptsGetsEveryOtherWorker(double scale) {
         LedgerPool ledger = createLedger(scale);
-        ledger.invoice.mergeFrom(ledger.pool.createModel(INVOICE, Priority.BULK, 2816, 250, 0, 0).clearApproved().setQuotaRate(2400 * scale).build());
+        ledger.invoice.mergeFrom(ledger.pool
+                .createModel(INVOICE, Priority.BULK, 2816, 250, 0, 0)
+                .clearApproved()
+                .setQuotaRate(2400 * scale)
+                .build());
         ledger.smallModels.forEach(model -> model.setStandbyReplicas(4));
         SimulatedPool pool = ledger.start(200, 1.1);
 
@@ -134,7 +140,8 @@ class PlannerScenarioTest {
     @Test
     void longTailLoadsOnDemandAndLeavesRoomForTheSurge() {
         LedgerPool ledger = new LedgerPool(1, 1, 2000);
-        ledger.smallModels.forEach(model -> model.setReserveReplicas(0).setReserveSlots(0).setMemoryBytes(128 << 20));
+        ledger.smallModels.forEach(
+                model -> model.setReserveReplicas(0).setReserveSlots(0).setMemoryBytes(128 << 20));
         ledger.pool.loadNanos = 2_050_000_000;
         SimulatedPool pool = ledger.start(500, 1.5);
         pool.advanceSeconds(30);
@@ -147,7 +154,9 @@ class PlannerScenarioTest {
 
         pool.ratesByModel.forEach((model, rate) -> {
             if (rate > 10 && !model.equals(RECEIPT)) {
-                assertThat((double) pool.countReachableSlots(model)).as(model).isGreaterThan(rate * (double) pool.getServiceNanos(model) / 1e9);
+                assertThat((double) pool.countReachableSlots(model))
+                        .as(model)
+                        .isGreaterThan(rate * (double) pool.getServiceNanos(model) / 1e9);
             }
         });
         assertThat(pool.rejections).isEmpty();

@@ -66,16 +66,29 @@ final class SimulatedPool {
             roundListener.accept(System.nanoTime() - startNanos);
         });
         for (int index = 0; index < GATEWAY_COUNT; index++) {
-            String gatewayId = "gateway-" + index; scheduler.schedule(random.nextLong(REPORT_NANOS), () -> scheduler.scheduleRepeating(REPORT_NANOS, () -> reportDemand(gatewayId)));
+            String gatewayId = "gateway-" + index;
+            scheduler.schedule(
+                    random.nextLong(REPORT_NANOS),
+                    () -> scheduler.scheduleRepeating(REPORT_NANOS, () -> reportDemand(gatewayId)));
         }
     }
 
     static WorkerSpec createSpec(int slotCount, long memoryMebibytes, int maxModels) {
-        return WorkerSpec.newBuilder().setSlotCount(slotCount).setMemoryBytes(memoryMebibytes << 20).setMaxModels(maxModels).build();
+        return WorkerSpec.newBuilder()
+                .setSlotCount(slotCount)
+                .setMemoryBytes(memoryMebibytes << 20)
+                .setMaxModels(maxModels)
+                .build();
     }
 
     /** Returns a model with the digest {@code name.0}, no standby replicas and a quota that never binds. */
-    ModelPolicy.Builder createModel(String name, Priority priority, long memoryMebibytes, double serviceMillis, double reserveSlots, int reserveReplicas) {
+    ModelPolicy.Builder createModel(
+            String name,
+            Priority priority,
+            long memoryMebibytes,
+            double serviceMillis,
+            double reserveSlots,
+            int reserveReplicas) {
         serviceNanosByModel.put(name, (long) (serviceMillis * 1e6));
         return ModelPolicy.newBuilder()
                 .setName(name)
@@ -151,14 +164,18 @@ final class SimulatedPool {
     }
 
     void startRollout(String name, String digest) {
-        updateModel(name, model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest))
-                .setPreviousDigest(model.getActiveDigest())
-                .setActiveDigest(digest));
+        updateModel(
+                name,
+                model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest))
+                        .setPreviousDigest(model.getActiveDigest())
+                        .setActiveDigest(digest));
     }
 
     void revokePrevious(String name) {
         updateModel(name, model -> {
-            ApprovedArtifact active = ApprovedArtifact.newBuilder().setDigest(model.getActiveDigest()).build();
+            ApprovedArtifact active = ApprovedArtifact.newBuilder()
+                    .setDigest(model.getActiveDigest())
+                    .build();
             return model.clearApproved().addApproved(active).clearPreviousDigest();
         });
     }
@@ -167,7 +184,9 @@ final class SimulatedPool {
     void setZipfRates(List<String> models, double rate, double exponent) {
         List<String> shuffled = new ArrayList<>(models);
         Collections.shuffle(shuffled, random);
-        double total = LongStream.rangeClosed(1, models.size()).mapToDouble(rank -> Math.pow((double) rank, -exponent)).sum();
+        double total = LongStream.rangeClosed(1, models.size())
+                .mapToDouble(rank -> Math.pow((double) rank, -exponent))
+                .sum();
         for (int index = 0; index < shuffled.size(); index++) {
             ratesByModel.put(shuffled.get(index), rate * Math.pow(index + 1, -exponent) / total);
         }
@@ -179,7 +198,8 @@ final class SimulatedPool {
             int count = drawPoisson(rate * REPORT_NANOS / 1e9 / GATEWAY_COUNT);
             ModelPolicy model = policy.findModel(name);
             if (count > 0 && model != null) {
-                ModelDemand.Builder demand = ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
+                ModelDemand.Builder demand =
+                        ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
                 if (model.getApprovedCount() > 1) {
                     addOutcomes(demand);
                 }
@@ -194,7 +214,10 @@ final class SimulatedPool {
         for (int index = 0; index < demand.getOfferedCount() && !ready.isEmpty(); index++) {
             String digest = ready.get(random.nextInt(ready.size())).getDigest();
             int failureCount = failingDigests.contains(digest) ? 1 : 0;
-            demand.addDigests(DigestOutcomes.newBuilder().setDigest(digest).setResultCount(1 - failureCount).setModelFailureCount(failureCount));
+            demand.addDigests(DigestOutcomes.newBuilder()
+                    .setDigest(digest)
+                    .setResultCount(1 - failureCount)
+                    .setModelFailureCount(failureCount));
         }
     }
 
@@ -225,14 +248,17 @@ final class SimulatedPool {
         advanceSeconds(0.1);
         double seconds = advanceUntil(() -> planner.isSettled());
         if (Double.isInfinite(seconds)) {
-            throw new AssertionError("the pool has not settled; its last events: " + listEvents().reversed().stream().limit(12).toList());
+            throw new AssertionError("the pool has not settled; its last events: "
+                    + listEvents().reversed().stream().limit(12).toList());
         }
         return seconds;
     }
 
     List<PlacementEvent> listEvents() {
         EventLog log = planner.getEvents();
-        return LongStream.rangeClosed(log.getFirstSequence(), log.getLastSequence()).mapToObj(log::getEvent).toList();
+        return LongStream.rangeClosed(log.getFirstSequence(), log.getLastSequence())
+                .mapToObj(log::getEvent)
+                .toList();
     }
 
     ModelView describeModel(String name) {
@@ -241,24 +267,33 @@ final class SimulatedPool {
 
     /** Returns the ready replicas on running workers, as the workers themselves see them. */
     List<ReplicaStatus> listReady(String model) {
-        return workersById.values().stream().flatMap(worker -> worker.listReady(model).stream()).toList();
+        return workersById.values().stream()
+                .flatMap(worker -> worker.listReady(model).stream())
+                .toList();
     }
 
     long countReady(String model, String digest) {
-        return listReady(model).stream().filter(replica -> replica.getDigest().equals(digest)).count();
+        return listReady(model).stream()
+                .filter(replica -> replica.getDigest().equals(digest))
+                .count();
     }
 
     List<ReplicaStatus> listPinned(String model) {
-        return listReady(model).stream().filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED).toList();
+        return listReady(model).stream()
+                .filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED)
+                .toList();
     }
 
     double sumReservedSlots(String model) {
-        return listPinned(model).stream().mapToDouble(replica -> replica.getExclusiveSlots() + replica.getReservedShare()).sum();
+        return listPinned(model).stream()
+                .mapToDouble(replica -> replica.getExclusiveSlots() + replica.getReservedShare())
+                .sum();
     }
 
     boolean isReserveWhole(String name) {
         ModelPolicy model = Objects.requireNonNull(policy.findModel(name));
-        return listPinned(name).size() >= model.getReserveReplicas() && sumReservedSlots(name) >= model.getReserveSlots() - 1e-5;
+        return listPinned(name).size() >= model.getReserveReplicas()
+                && sumReservedSlots(name) >= model.getReserveSlots() - 1e-5;
     }
 
     /** Returns the running workers with a ready replica of {@code model}, in random order. */
@@ -271,6 +306,9 @@ final class SimulatedPool {
 
     /** Returns the shared slots of the running workers with a ready replica of {@code model}. */
     int countReachableSlots(String model) {
-        return workersById.values().stream().filter(worker -> !worker.listReady(model).isEmpty()).mapToInt(SimulatedWorker::getSharedSlots).sum();
+        return workersById.values().stream()
+                .filter(worker -> !worker.listReady(model).isEmpty())
+                .mapToInt(SimulatedWorker::getSharedSlots)
+                .sum();
     }
 }

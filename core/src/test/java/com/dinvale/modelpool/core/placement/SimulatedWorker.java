@@ -51,7 +51,9 @@ final class SimulatedWorker {
         this.id = id;
         this.spec = spec;
         core = new WorkerCore<>(id, spec, scheduler, this::createInstance, new NoPayloads(), this::sendReport);
-        scheduler.schedule(pool.random.nextLong(HEARTBEAT_NANOS), () -> scheduler.scheduleRepeating(HEARTBEAT_NANOS, () -> sendMessage(NodeMessage.newBuilder())));
+        scheduler.schedule(
+                pool.random.nextLong(HEARTBEAT_NANOS),
+                () -> scheduler.scheduleRepeating(HEARTBEAT_NANOS, () -> sendMessage(NodeMessage.newBuilder())));
     }
 
     boolean isRunning() {
@@ -64,12 +66,16 @@ final class SimulatedWorker {
 
     List<ReplicaStatus> listReady(String model) {
         return core.listReplicas().stream()
-                .filter(replica -> isRunning() && replica.getModel().equals(model) && replica.getState() == ReplicaState.READY)
+                .filter(replica ->
+                        isRunning() && replica.getModel().equals(model) && replica.getState() == ReplicaState.READY)
                 .toList();
     }
 
     int getSharedSlots() {
-        return spec.getSlotCount() - core.listReplicas().stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum();
+        return spec.getSlotCount()
+                - core.listReplicas().stream()
+                        .mapToInt(ReplicaStatus::getExclusiveSlots)
+                        .sum();
     }
 
     /** Opens a session with the current planner after {@code delayNanos}. */
@@ -151,7 +157,8 @@ final class SimulatedWorker {
         if (!equals(pool.sessionsById.get(id))) {
             return false;
         }
-        NodeMessage message = builder.setPolicyRevision(core.getPolicy().getRevision()).build();
+        NodeMessage message =
+                builder.setPolicyRevision(core.getPolicy().getRevision()).build();
         int current = session;
         pool.scheduler.schedule(LINK_NANOS, () -> {
             if (session == current && equals(pool.sessionsById.get(id))) {
