@@ -75,8 +75,15 @@ public sealed interface HistoryEvent {
         }
     }
 
-    /** CPU time that each node used since the previous sample, and that this process used under the id {@code generator}. */
-    record CpuSampled(long atMicros, Map<String, Long> cpuMillisByNode) implements HistoryEvent {}
+    /**
+     * CPU time since the previous sample.
+     *
+     * @param cpuMillisByNode by node id; {@code worker} is all of the host's workers, and {@code generator} this process
+     * @param contentionMillis {@code machine} is the time used by all processes; a gateway's id or {@code generator} is the
+     *     longest that one of its threads was runnable but waited for a CPU
+     */
+    record CpuSampled(long atMicros, Map<String, Long> cpuMillisByNode, Map<String, Long> contentionMillis)
+            implements HistoryEvent {}
 
     /**
      * Memory, threads and file descriptors.

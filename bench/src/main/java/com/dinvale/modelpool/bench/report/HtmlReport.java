@@ -70,6 +70,13 @@ final class HtmlReport {
                         .map(entry -> Line.createBySecond(entry.getKey(), entry.getValue()))
                         .toList(),
                 0);
+        plot.addPanel(
+                "Share of each second spent waiting for a CPU",
+                List.of(
+                        Line.createBySecond("gateway", report.cpu().contention().gatewayWait()),
+                        Line.createBySecond(
+                                "generator", report.cpu().contention().generatorWait())),
+                0);
         plot.addPanel("Memory per node (PSS), MiB", selectResources(report, RoleResources::pssMib), 0);
         plot.addPanel("Threads per node", selectResources(report, RoleResources::threadCount), 0);
         plot.addPanel("File descriptors per node", selectResources(report, RoleResources::descriptorCount), 0);

@@ -93,7 +93,8 @@ public record Report(
             double leaderMeanCores,
             double leaderPeakCores,
             Map<String, Double> meanCores,
-            Map<String, List<Double>> coresBySecond) {}
+            Map<String, List<Double>> coresBySecond,
+            Contention contention) {}
 
     /**
      * Memory use over time.
@@ -101,6 +102,14 @@ public record Report(
      * @param peakPssMib of all nodes and model processes; between complete samples, extrapolated from a subset of the workers
      */
     public record Memory(double peakPssMib, List<Resources> samples) {}
+
+    /**
+     * Whether the run had the CPUs that it needed, by second.
+     *
+     * @param machineCores used by all processes on the hosts, model processes and other work included
+     * @param gatewayWait the largest share of the second in which one gateway thread waited for a CPU
+     */
+    public record Contention(List<Double> machineCores, List<Double> gatewayWait, List<Double> generatorWait) {}
 
     public record Resources(double atS, boolean complete, Map<String, RoleResources> byRole) {}
 

@@ -8,13 +8,16 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
 import com.dinvale.modelpool.bench.history.HistoryEvent.StatusSampled;
 import com.dinvale.modelpool.bench.history.HistoryEvent.StoreRead;
 import com.dinvale.modelpool.bench.history.RunClock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The figures on CPU, memory and the store. */
 final class ResourceStatistics {
@@ -56,7 +59,35 @@ final class ResourceStatistics {
                 means.getOrDefault("leader", 0.0),
                 Collections.max(series.getOrDefault("leader", List.of(0.0))),
                 means,
-                series);
+                series,
+                computeContention(history));
+    }
+
+    private static Report.Contention computeContention(History history) {
+        List<List<Double>> series = Stream.<List<Double>>generate(
+                        () -> new ArrayList<>(Collections.nCopies(history.countSeconds(), 0.0)))
+                .limit(3)
+                .toList();
+        Report.Contention contention = new Report.Contention(series.get(0), series.get(1), series.get(2));
+        for (CpuSampled sample : history.selectEvents(CpuSampled.class)) {
+            int second = history.findSecond(sample.atMicros() - RunClock.SECOND / 2);
+            if (second >= 0 && second < history.countSeconds()) {
+                Objects.requireNonNullElse(sample.contentionMillis(), Map.<String, Long>of())
+                        .forEach((key, millis) -> {
+                            double seconds = (double) millis / 1000;
+                            if (key.equals("machine")) {
+                                contention
+                                        .machineCores()
+                                        .set(second, contention.machineCores().get(second) + seconds);
+                            } else {
+                                List<Double> waits =
+                                        key.equals("generator") ? contention.generatorWait() : contention.gatewayWait();
+                                waits.set(second, Math.max(waits.get(second), seconds));
+                            }
+                        });
+            }
+        }
+        return contention;
     }
 
     /** Joins the hosts' samples that were taken at about the same time. */

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -114,6 +115,12 @@ public final class TextSummary {
                 joinItems(
                         report.cpu().meanCores().entrySet(),
                         entry -> entry.getKey() + " " + formatNumber(entry.getValue())));
+        Report.Contention contention = report.cpu().contention();
+        addLine(
+                "contention all processes %s cores; waiting for a CPU: a gateway %s, the generator %s",
+                formatMeanAndPeak(contention.machineCores(), 1, ""),
+                formatMeanAndPeak(contention.gatewayWait(), 100, "%"),
+                formatMeanAndPeak(contention.generatorWait(), 100, "%"));
         if (!report.memory().samples().isEmpty()) {
             addLine(
                     "memory     peak PSS %.0f MiB; per node at the end (MiB/threads/descriptors): %s",
@@ -245,8 +252,15 @@ public final class TextSummary {
                 + formatNumber(report.cpu().gatewayMicrosPerAttempt()) + " leader_cores="
                 + formatNumber(report.cpu().leaderMeanCores()) + " pss_mib="
                 + formatNumber(report.memory().peakPssMib()) + " lag_p99="
-                + formatNumber(report.generator().lagP99Ms()));
+                + formatNumber(report.generator().lagP99Ms()) + " gateway_cpu_wait="
+                + formatMeanAndPeak(report.cpu().contention().gatewayWait(), 100, "%"));
         return String.join(" | ", parts);
+    }
+
+    private static String formatMeanAndPeak(List<Double> series, double factor, String unit) {
+        DoubleSummaryStatistics values =
+                series.stream().mapToDouble(value -> factor * value).summaryStatistics();
+        return String.format(Locale.ROOT, "%.1f%s (peak %.1f%s)", values.getAverage(), unit, values.getMax(), unit);
     }
 
     private static <T> String joinItems(Collection<T> items, Function<T, String> formatter) {

@@ -7,11 +7,12 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ProcessStat;
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class ResourceSampler {
     private final RunContext context;
     private final boolean generatesLoad;
     private final Supplier<List<ClusterNode>> nodes;
-    private final Map<Long, Long> ticksByPid = new HashMap<>();
+    private final Map<String, Long> counters = new HashMap<>();
 
     public ResourceSampler(RunContext context, Supplier<List<ClusterNode>> nodes, boolean generatesLoad) {
         this.generatesLoad = generatesLoad;
@@ -56,14 +57,67 @@ public final class ResourceSampler {
                             node.hasRole(NodeRole.WORKER) ? node.role() : node.id(),
                             readCpuMillis(node.pid()),
                             Long::sum));
-            context.getHistory().addEvent(new CpuSampled(clock.convertScenarioTime(second), millis));
+            context.getHistory()
+                    .addEvent(new CpuSampled(clock.convertScenarioTime(second), millis, measureContention()));
         }
+    }
+
+    private Map<String, Long> measureContention() {
+        Map<String, Long> millis = new HashMap<>();
+        // The first line of /proc/stat: user, nice, system, idle, iowait, irq, softirq and steal time.
+        long[] ticks = readNumbers("/proc/stat");
+        millis.put(
+                "machine",
+                MILLIS_PER_TICK
+                        * takeIncrease("machine", Arrays.stream(ticks).limit(7).sum() - ticks[3] - ticks[4]));
+        if (generatesLoad) {
+            millis.put(
+                    "generator", readLongestWaitMillis(ProcessHandle.current().pid(), "load-"));
+        }
+        nodes.get().stream()
+                .filter(node -> node.hasRole(NodeRole.GATEWAY))
+                .forEach(node -> millis.put(node.id(), readLongestWaitMillis(node.pid(), "")));
+        return millis;
+    }
+
+    private long readLongestWaitMillis(long pid, String threadPrefix) {
+        return listEntries("/proc/" + pid + "/task").stream()
+                .map(thread -> "/proc/" + pid + "/task/" + thread)
+                .filter(task -> {
+                    String name = readFirstLine(task + "/comm");
+                    return name.startsWith(threadPrefix) && !name.contains("Compiler");
+                })
+                .mapToLong(task -> {
+                    long[] nanos = readNumbers(task + "/schedstat");
+                    return nanos.length < 2 ? 0 : takeIncrease(task, nanos[1]) / 1_000_000;
+                })
+                .max()
+                .orElse(0);
+    }
+
+    private long takeIncrease(String counter, long value) {
+        return value - Objects.requireNonNullElse(counters.put(counter, value), 0L);
+    }
+
+    /** Returns an empty line if the process or thread has exited. */
+    private static String readFirstLine(String file) {
+        try (BufferedReader reader = Files.newBufferedReader(Path.of(file), StandardCharsets.ISO_8859_1)) {
+            return Objects.requireNonNullElse(reader.readLine(), "");
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
+    private static long[] readNumbers(String file) {
+        return Arrays.stream(readFirstLine(file).split(" "))
+                .filter(word -> !word.isEmpty() && Character.isDigit(word.charAt(0)))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     private long readCpuMillis(long pid) {
         return ProcessStat.read(pid)
-                .map(stat -> MILLIS_PER_TICK
-                        * (stat.cpuTicks() - Objects.requireNonNullElse(ticksByPid.put(pid, stat.cpuTicks()), 0L)))
+                .map(stat -> MILLIS_PER_TICK * takeIncrease(Long.toString(pid), stat.cpuTicks()))
                 .orElse(0L);
     }
 
@@ -135,18 +189,9 @@ public final class ResourceSampler {
     }
 
     private static List<Long> listChildren(long pid) {
-        List<Long> children = new ArrayList<>();
-        for (String thread : listEntries("/proc/" + pid + "/task")) {
-            try {
-                Arrays.stream(Files.readString(Path.of("/proc/" + pid + "/task/" + thread + "/children"))
-                                .split(" "))
-                        .filter(child -> !child.isBlank())
-                        .map(Long::valueOf)
-                        .forEach(children::add);
-            } catch (IOException e) {
-                // The thread has exited, and its children have moved to another.
-            }
-        }
-        return children;
+        return listEntries("/proc/" + pid + "/task").stream()
+                .flatMap(thread -> Arrays.stream(readNumbers("/proc/" + pid + "/task/" + thread + "/children"))
+                        .boxed())
+                .toList();
     }
 }
