@@ -9,6 +9,7 @@ import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.scenario.Action;
 import com.dinvale.modelpool.bench.scenario.Field;
 import com.dinvale.modelpool.bench.scenario.ScenarioFile;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +27,9 @@ public final class ExternalFaults {
     /** Times are seconds of the scenario; {@code untilS} is null for a fault that never ends. */
     record Entry(String action, double fromS, @Nullable Double untilS, List<String> hosts, List<String> nodes) {}
 
-    private record Document(int formatVersion, long startAt, List<Entry> faults) {}
+    private record Document(int formatVersion, BigDecimal startAt, List<Entry> faults) {}
 
-    static void writeFile(Path file, long startAtUnixS, List<Entry> entries) {
+    static void writeFile(Path file, BigDecimal startAtUnixS, List<Entry> entries) {
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(file, new Document(FORMAT_VERSION, startAtUnixS, entries));

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The hosts of a run and their roles, from a list such as {@code node0=store+generator,node[1-40]=worker*2}. */
+/** The hosts of a run and their roles, from a list such as {@code host0=store+generator,host[1-40]=worker*2}. */
 public final class HostList {
     /** Ports from here up may be in use for outgoing connections. */
     private static final int PORT_LIMIT = 16_384;
@@ -35,7 +35,7 @@ public final class HostList {
             Matcher matcher = ENTRY.matcher(entry);
             if (!matcher.matches() || entry.startsWith("=")) {
                 throw new InvalidInputException(
-                        "--hosts has the entry '" + entry + "'; it must be like node7=gateway or node[8-47]=worker*2");
+                        "--hosts has the entry '" + entry + "'; it must be like host7=gateway or host[8-47]=worker*2");
             }
             if (matcher.group(2) == null) {
                 addHost(matcher.group(1), matcher.group(5));

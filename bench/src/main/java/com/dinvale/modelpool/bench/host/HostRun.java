@@ -36,6 +36,7 @@ import com.dinvale.modelpool.launcher.NodeCommands;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +58,10 @@ public final class HostRun {
 
     private static final int DEFAULT_WARM_UP_SECONDS = 30;
     private static final int CLOCK_INTERVAL_SECONDS = 10;
+    /** Until shortly before the warm-up, the hosts follow the first host's clock at this interval. */
+    private static final int FOLLOW_INTERVAL_SECONDS = 2;
+
+    private static final int MAX_SETTLE_SECONDS = 60;
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
     private static final int LINGER_SECONDS = 8;
 
@@ -73,6 +78,7 @@ public final class HostRun {
      *
      * @param name this host's name in {@code hosts}
      * @param startAtUnixS when the warm-up ends, by the first host's clock
+     * @param startWhenReady whether the first host brings the start forward once the pool has settled
      * @param externalPartitions whether the operator injects the partitions; otherwise they become pauses
      */
     public record Options(
@@ -80,6 +86,7 @@ public final class HostRun {
             String name,
             String token,
             long startAtUnixS,
+            boolean startWhenReady,
             boolean externalPartitions,
             Path outputDirectory,
             Path dataDirectory) {}
@@ -247,7 +254,7 @@ public final class HostRun {
         double durationS = header.scenario().durationS();
         RunPhases.printProgressUntil(
                 context,
-                () -> hostIndex == 0 ? sampler.formatProgress() : "",
+                () -> hostIndex == 0 && sampler.countMissingPinned() == 0 ? sampler.formatProgress() : "",
                 () -> clock.readMicros() >= clock.convertScenarioTime(durationS));
         RunPhases.waitForTasks(requiredTasks);
         injector.checkNodes();
@@ -328,12 +335,16 @@ public final class HostRun {
         requiredTasks.add(context.startTask(() -> {
             RunPhases.printProgressUntil(
                     context,
-                    () -> "waiting for " + sampler.countMissingPinned() + " pinned replicas",
+                    () -> "waiting for " + sampler.countMissingPinned() + " pinned replicas | "
+                            + sampler.formatProgress(),
                     () -> sampler.countMissingPinned() == 0 || clock.readMicros() >= START_MICROS);
             double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
             if (clock.readMicros() > clock.convertScenarioTime(-warmUpS)) {
                 context.recordError(
                         "the pinned replicas were not ready when the warm-up began; choose a later --start-at");
+            }
+            if (options.startWhenReady) {
+                bringStartForward(context, sampler);
             }
             clock.sleepUntil(START_MICROS);
             context.getHistory()
@@ -346,6 +357,21 @@ public final class HostRun {
         }));
     }
 
+    /** Advances this clock to just before the warm-up. The other hosts follow it, and with it the whole schedule. */
+    private void bringStartForward(RunContext context, StatusSampler sampler) {
+        Polling.pollCondition(
+                Duration.ofSeconds(MAX_SETTLE_SECONDS),
+                () -> sampler.getLatest().sample().settled());
+        RunClock clock = context.getClock();
+        clock.adjustBy(
+                Math.max(0, clock.convertScenarioTime(-warmUpS - 5.0 * FOLLOW_INTERVAL_SECONDS) - clock.readMicros()));
+        context.printProgress("the warm-up ends at Unix time " + computeStartUnixS(clock));
+    }
+
+    private static BigDecimal computeStartUnixS(RunClock clock) {
+        return BigDecimal.valueOf(System.currentTimeMillis() + (START_MICROS - clock.readMicros()) / 1000, 3);
+    }
+
     private void synchronizeClock(RunContext context, InetSocketAddress firstHost) {
         RunClock clock = context.getClock();
         Polling.waitUntil(
@@ -353,13 +379,14 @@ public final class HostRun {
                 () -> "the first host to answer clock probes on UDP " + firstHost,
                 () -> adjustClock(context, firstHost).isPresent());
         context.startTask(() -> {
-            // Start-up delays the probes, so the offset is measured again just before the load begins.
-            clock.sleepUntil(clock.convertScenarioTime(-warmUpS - 1 - computeStagger()));
-            adjustClock(context, firstHost)
-                    .ifPresentOrElse(
-                            comparison -> context.getHistory()
-                                    .addEvent(new ClockCompared(clock.readMicros(), comparison.errorMicros())),
-                            () -> context.recordError("the first host stopped answering clock probes"));
+            Optional<ClockComparison> latest = Optional.empty();
+            while (clock.readMicros() < clock.convertScenarioTime(-warmUpS - 2.0 * FOLLOW_INTERVAL_SECONDS)) {
+                Thread.sleep(Duration.ofSeconds(FOLLOW_INTERVAL_SECONDS));
+                Optional<ClockComparison> previous = latest;
+                latest = adjustClock(context, firstHost).or(() -> previous);
+            }
+            latest.ifPresent(comparison ->
+                    context.getHistory().addEvent(new ClockCompared(clock.readMicros(), comparison.errorMicros())));
             for (double second = computeStagger(); ; second += CLOCK_INTERVAL_SECONDS) {
                 clock.sleepUntil(clock.convertScenarioTime(second));
                 ClockComparison.measureOffset(firstHost, options.startAtUnixS, clock)
@@ -389,9 +416,12 @@ public final class HostRun {
         if (hostIndex == 0 && options.externalPartitions) {
             List<ExternalFaults.Entry> entries = faults.planPartitions(hosts);
             ExternalFaults.writeFile(
-                    options.outputDirectory.resolve(ExternalFaults.FILE_NAME), options.startAtUnixS, entries);
-            entries.forEach(entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from "
-                    + entry.fromS() + " s until " + entry.untilS() + " s after " + options.startAtUnixS));
+                    options.outputDirectory.resolve(ExternalFaults.FILE_NAME),
+                    computeStartUnixS(context.getClock()),
+                    entries);
+            entries.forEach(
+                    entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from " + entry.fromS()
+                            + " s until " + entry.untilS() + " s after " + computeStartUnixS(context.getClock())));
         }
         if (localIds.stream().anyMatch(context.getWorkload().listNodeIds(NodeRole.CONTROLLER)::contains)) {
             context.startTask(faults::trackLeader);

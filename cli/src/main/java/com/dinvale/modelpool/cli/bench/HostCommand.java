@@ -31,7 +31,7 @@ public final class HostCommand implements Callable<Integer> {
             required = true,
             paramLabel = "LIST",
             description =
-                    "Every host and its roles, such as node0=store,node[1-3]=controller,node4=gateway+generator,node[5-44]=worker*2.")
+                    "Every host and its roles, such as host0=store,host[1-3]=controller,host4=gateway+generator,host[5-44]=worker*2.")
     String hosts = "";
 
     @Option(names = "--name", required = true, paramLabel = "HOST", description = "This host's name in --hosts.")
@@ -50,6 +50,9 @@ public final class HostCommand implements Callable<Integer> {
             paramLabel = "UNIX_SECONDS",
             description = "When the warm-up (default: 30 s) ends, the same on every host.")
     long startAtUnixS;
+
+    @Option(names = "--start-when-ready", description = "Start before --start-at if the pool has settled earlier.")
+    boolean startWhenReady;
 
     @Option(
             names = "--base-port",
@@ -90,6 +93,7 @@ public final class HostCommand implements Callable<Integer> {
                         name.toLowerCase(Locale.ROOT),
                         SecretFiles.readToken(tokenFile),
                         startAtUnixS,
+                        startWhenReady,
                         externalPartitions,
                         output,
                         Objects.requireNonNullElse(dataDirectory, output)));
