@@ -1,0 +1,124 @@
+"""Request bodies, and h2load runs with the CPU time that they cost a server."""
+
+import json
+import os
+import re
+import struct
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+PROTOCOLS = ("grpc", "rest-binary", "rest-json")
+# A result of the synthetic model, without the model name.
+GRPC_RESULT_BYTES = 265
+
+
+@dataclass(frozen=True)
+class Server:
+    """A process under test, with its loopback ports."""
+
+    pid: int
+    http_port: int
+    grpc_port: int
+
+
+@dataclass(frozen=True)
+class Load:
+    """What h2load sends. A rate of 0 is a closed loop."""
+
+    protocol: str
+    model: str
+    element_bytes: int = 2048
+    in_flight: int = 128
+    rate: int = 0
+    grpc_connections: int = 8
+
+
+@dataclass(frozen=True)
+class Measurement:
+    """The outcome of one run."""
+
+    requests_per_second: float
+    cpu_microseconds: float
+    result_ratio: float
+    p50_milliseconds: float
+    p99_milliseconds: float
+
+    def __str__(self) -> str:
+        return (
+            f"{self.requests_per_second:8.0f}/s {self.cpu_microseconds:8.1f} us CPU  results {self.result_ratio:6.1%}"
+            f"  p50 {self.p50_milliseconds:6.2f} ms  p99 {self.p99_milliseconds:6.2f} ms"
+        )
+
+
+def encode_field(number: int, value: bytes) -> bytes:
+    """Encode a length-delimited protobuf field."""
+    header = bytearray([number << 3 | 2])
+    length = len(value)
+    while length > 127:
+        header.append(length & 127 | 128)
+        length >>= 7
+    return bytes([*header, length]) + value
+
+
+def create_request(server: Server, load: Load) -> tuple[str, list[str], bytes]:
+    """Return the URL, headers and body of one request."""
+    element = os.urandom(load.element_bytes // 2).hex()
+    contents = struct.pack("<I", len(element)) + element.encode()
+    if load.protocol == "grpc":
+        descriptor = encode_field(1, b"input") + encode_field(2, b"BYTES") + encode_field(3, b"\x01")
+        message = encode_field(1, load.model.encode()) + encode_field(5, descriptor) + encode_field(7, contents)
+        url = f"http://127.0.0.1:{server.grpc_port}/inference.GRPCInferenceService/ModelInfer"
+        return url, ["content-type: application/grpc", "te: trailers"], struct.pack(">BI", 0, len(message)) + message
+    url = f"http://127.0.0.1:{server.http_port}/v2/models/{load.model}/infer"
+    tensor = {"name": "input", "datatype": "BYTES", "shape": [1]}
+    if load.protocol == "rest-json":
+        return url, [], json.dumps({"inputs": [tensor | {"data": [element]}]}).encode()
+    head = json.dumps({"inputs": [tensor | {"parameters": {"binary_data_size": len(contents)}}]}).encode()
+    return url, [f"inference-header-content-length: {len(head)}"], head + contents
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return the CPU time of all threads of a process."""
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measurement:
+    """Run h2load on cpus for the given time."""
+    url, headers, body = create_request(server, load)
+    connections = min(load.grpc_connections, load.in_flight) if load.protocol == "grpc" else load.in_flight
+    with tempfile.TemporaryDirectory() as directory:
+        body_file, log_file = Path(directory, "body"), Path(directory, "log")
+        body_file.write_bytes(body)
+        command = ["taskset", "-c", cpus, "h2load", url, f"--data={body_file}", f"--log-file={log_file}"]
+        command += [
+            f"--duration={seconds * 1000:.0f}ms",
+            f"--clients={connections}",
+            f"--threads={min(connections, 3)}",
+        ]
+        command += (
+            [f"--max-concurrent-streams={load.in_flight // connections}"] if load.protocol == "grpc" else ["--h1"]
+        )
+        command += [f"--header={header}" for header in headers]
+        command += [f"--rps={load.rate / connections}"] if load.rate else []
+        cpu_seconds = read_cpu_seconds(server.pid)
+        output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
+        rows = [line.split("\t") for line in log_file.read_text().splitlines()]
+    data_bytes = re.search(r"\((\d+)\) data", output)
+    if not rows or data_bytes is None:
+        raise RuntimeError(f"h2load completed no request:\n{output}")
+    if load.protocol == "grpc":
+        # Only a result has a message, whose size is fixed.
+        result_count = int(data_bytes[1]) / (GRPC_RESULT_BYTES + len(load.model))
+    else:
+        result_count = sum(row[1] == "200" for row in rows)
+    latencies = sorted(int(row[2]) / 1000 for row in rows)
+    return Measurement(
+        len(rows) / seconds,
+        cpu_seconds * 1e6 / len(rows),
+        result_count / len(rows),
+        latencies[len(rows) // 2],
+        latencies[len(rows) * 99 // 100],
+    )

@@ -1,0 +1,235 @@
+#!/usr/bin/env python3
+"""Measures one gateway on one core; README.md describes the comparisons."""
+
+import argparse
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from load import PROTOCOLS, Load, Server, run_load
+
+DIRECTORY = Path(__file__).resolve().parent
+CHECKOUT = DIRECTORY.parent.parent
+HAPROXY_CONFIGURATION = """
+global
+    nbthread 1
+defaults
+    mode http
+    http-reuse always
+    timeout connect 5s
+    timeout client 30s
+    timeout server 30s
+listen rest
+    bind 127.0.0.1:{http_port}
+    server upstream 127.0.0.1:{upstream.http_port}
+listen grpc
+    bind 127.0.0.1:{grpc_port} proto h2
+    server upstream 127.0.0.1:{upstream.grpc_port} proto h2
+"""
+
+
+def run_command(*command: str | Path) -> str:
+    """Run a command and return its output."""
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def find_free_port() -> int:
+    """Return a loopback port that is not in use."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+@contextmanager
+def start_server(command: list[str], http_port: int, grpc_port: int) -> Iterator[Server]:
+    """Run a server until the context ends."""
+    with subprocess.Popen(command) as process:
+        try:
+            while process.poll() is None:
+                with socket.socket() as probe:
+                    if probe.connect_ex(("127.0.0.1", grpc_port)) == 0:
+                        break
+                time.sleep(0.1)
+            yield Server(process.pid, http_port, grpc_port)
+        finally:
+            process.terminate()
+
+
+class Benchmark:
+    """The servers and comparisons. The first CPU runs the server under test, the next three h2load."""
+
+    def __init__(self, stack: ExitStack, cpus: list[int], seconds: float, repeat_count: int) -> None:
+        self.stack, self.seconds, self.repeat_count = stack, seconds, repeat_count
+        self.server_cpu = str(cpus[0])
+        self.load_cpus = ",".join(map(str, cpus[1:4]))
+        self.other_cpus = ",".join(map(str, cpus[4:]))
+        self.home = Path(run_command(CHECKOUT / "bin/build"))
+        self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.java = run_command(
+            "bash", "-c", f'. "{self.home}/bin/find-jdk.sh"; find_jdk javac; echo "$JAVA_HOME/bin/java"'
+        )
+
+    def start_standalone(self, implementation: str) -> Server:
+        """Start StandaloneFrontend.java with the gateway's JVM options."""
+        libraries = self.directory / "lib"
+        if not libraries.exists():
+            goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
+            run_command(
+                "env",
+                f"JAVA_HOME={Path(self.java).parents[1]}",
+                "mvn",
+                "-q",
+                "-f",
+                DIRECTORY / "pom.xml",
+                goal,
+                f"-DoutputDirectory={libraries}",
+            )
+            run_command(
+                f"{self.java}c",
+                "-cp",
+                f"{self.home}/lib/*:{libraries}/*",
+                "-d",
+                libraries,
+                DIRECTORY / "StandaloneFrontend.java",
+            )
+        ports = find_free_port(), find_free_port()
+        command = [
+            "taskset",
+            "-c",
+            self.other_cpus,
+            self.java,
+            f"@{self.home}/conf/common.options",
+            f"@{self.home}/conf/gateway.options",
+        ]
+        command += os.environ.get("MODELPOOL_GATEWAY_JAVA_OPTIONS", "").split()
+        command += [
+            "-cp",
+            f"{self.home}/lib/*:{libraries}/*:{libraries}",
+            "StandaloneFrontend",
+            implementation,
+            *map(str, ports),
+        ]
+        return self.stack.enter_context(start_server(command, *ports))
+
+    def start_haproxy(self) -> Server:
+        """Start HAProxy in front of a standalone front end, which stays on the other CPUs."""
+        ports = find_free_port(), find_free_port()
+        configuration = self.directory / "haproxy.cfg"
+        upstream = self.start_standalone("netty")
+        configuration.write_text(
+            HAPROXY_CONFIGURATION.format(http_port=ports[0], grpc_port=ports[1], upstream=upstream)
+        )
+        return self.stack.enter_context(start_server(["haproxy", "-db", "-q", "-f", str(configuration)], *ports))
+
+    def start_gateway(self) -> Server:
+        """Start a cluster with one gateway, whose models need no compute time."""
+        modelpool = ["taskset", "-c", self.other_cpus, str(self.home / "bin/modelpool")]
+        cluster = ["--dir", str(self.directory / "cluster")]
+        self.stack.callback(run_command, *modelpool, "down", *cluster)
+        run_command(
+            *modelpool, "up", *cluster, "--empty", "--gateways=1", "--controllers=1", "--workers=4", "--worker-slots=4"
+        )
+        artifact = self.directory / "model"
+        artifact.write_text('{"compute_ms": 0, "load_ms": 0, "compute": "wait", "key": "benchmark"}\n')
+        common = {
+            "runtime": "synthetic",
+            "approved_digests": run_command(*modelpool, "push", *cluster, artifact).split()[:1],
+            "memory": "64MiB",
+        }
+        models = [
+            {"name": "served", "quota": {"rate": 1_000_000}, "reserve": {"slots": 12, "replicas": 4}},
+            {"name": "refused", "quota": {"rate": 1}, "reserve": {"slots": 0.1, "replicas": 1}},
+            {
+                "name": "critical",
+                "priority": "critical",
+                "deadline": "180ms",
+                "quota": {"rate": 10_000},
+                "reserve": {"slots": 2, "replicas": 2},
+            },
+        ]
+        pool_file = self.directory / "pool.json"
+        pool_file.write_text(json.dumps({"models": [model | common for model in models]}))
+        run_command(*modelpool, "apply", *cluster, "-f", pool_file)
+        while run_command(*modelpool, "status", *cluster, "--json").count('"ready"') < 7:
+            time.sleep(0.5)
+        nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
+        node = next(node for node in nodes if node["role"] == "gateway")
+        return Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]))
+
+    def compare_servers(self, servers: dict[str, Server], loads: list[Load]) -> None:
+        """Warm the servers up, confine each to one CPU, and run every load on them alternately."""
+        cases = [(name, load) for load in loads for name in servers if name != "grpc-java" or load.protocol == "grpc"]
+        for name, load in cases:
+            run_load(servers[name], replace(load, rate=0), self.seconds, self.load_cpus)
+        for server in servers.values():
+            run_command("taskset", "--all-tasks", "-p", "-c", self.server_cpu, str(server.pid))
+        for _ in range(self.repeat_count):
+            for name, load in cases:
+                measurement = run_load(servers[name], load, self.seconds, self.load_cpus)
+                print(f"{name:10}{load.protocol:12}{load.model:8}{load.element_bytes:8} B {measurement}", flush=True)
+
+    def measure_interference(self, gateway: Server) -> None:
+        """Time a critical model at 500 requests/s, alone and beside each flood."""
+        critical = Load("grpc", "critical", in_flight=4, rate=500, grpc_connections=1)
+        floods = [
+            None,
+            Load("grpc", "refused", in_flight=4096, grpc_connections=64),
+            Load("rest-json", "refused", in_flight=1024),
+        ]
+        floods += [Load(protocol, "served", 4 << 20, 8) for protocol in PROTOCOLS]
+        for repeat_index in range(self.repeat_count + 1):
+            for flood in floods:
+                with ThreadPoolExecutor() as threads:
+                    flooding = flood and threads.submit(run_load, gateway, flood, self.seconds + 0.5, self.load_cpus)
+                    measurement = run_load(gateway, critical, self.seconds, self.other_cpus)
+                description = f"{flood.protocol} {flood.model} {flood.element_bytes} B" if flood else "nothing"
+                rate = f"{flooding.result().requests_per_second:.0f}/s" if flooding else ""
+                if repeat_index > 0:
+                    print(f"critical beside {description:30}{rate:>9}: {measurement}", flush=True)
+
+
+def main() -> None:
+    """Run the comparisons that the command line names."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("comparisons", nargs="+", choices=("frontends", "saturated", "paced", "sizes", "interference"))
+    parser.add_argument("--first-cpu", type=int, default=0, help="lowest CPU to use")
+    parser.add_argument("--seconds", type=float, default=3, help="length of one run")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each case")
+    arguments = parser.parse_args()
+    cpus = [cpu for cpu in sorted(os.sched_getaffinity(0)) if cpu >= arguments.first_cpu]
+    if len(cpus) < 6:
+        parser.error(f"6 CPUs from --first-cpu on are needed, but there are {len(cpus)}")
+    saturated = [Load(protocol, model) for model in ("served", "refused") for protocol in PROTOCOLS]
+    with ExitStack() as stack:
+        benchmark = Benchmark(stack, cpus, arguments.seconds, arguments.repeats)
+        if "frontends" in arguments.comparisons:
+            benchmark.compare_servers(
+                {name: benchmark.start_standalone(name) for name in ("netty", "grpc-java")}, saturated
+            )
+        if arguments.comparisons == ["frontends"]:
+            return
+        gateway = {"gateway": benchmark.start_gateway()}
+        if "interference" in arguments.comparisons:
+            benchmark.measure_interference(gateway["gateway"])
+        if "saturated" in arguments.comparisons:
+            benchmark.compare_servers(gateway, saturated)
+        if "paced" in arguments.comparisons:
+            paced = [
+                Load(protocol, "served", in_flight=32, rate=rate) for rate in (2500, 20_000) for protocol in PROTOCOLS
+            ]
+            benchmark.compare_servers(gateway | {"haproxy": benchmark.start_haproxy()}, paced)
+        if "sizes" in arguments.comparisons:
+            benchmark.compare_servers(
+                gateway, [Load(protocol, "served", size, 1) for size in (100, 4 << 20) for protocol in PROTOCOLS]
+            )
+
+
+if __name__ == "__main__":
+    main()
