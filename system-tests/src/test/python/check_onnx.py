@@ -61,7 +61,9 @@ def compare_outputs(protocol: Any, client: Any, directory: Path, model: str, ten
     result = run_inference(protocol, client, model, tensors)
     for output, expected in zip(session.get_outputs(), session.run(None, tensors), strict=True):
         actual = result.as_numpy(output.name)
-        assert (actual.shape, actual.dtype) == (expected.shape, expected.dtype), (output.name, actual, expected)
+        assert actual.shape == expected.shape, (output.name, actual, expected)
+        # tritonclient gives every empty tensor the type float64.
+        assert actual.dtype == expected.dtype or expected.size == 0, (output.name, actual, expected)
         if expected.dtype == object:
             texts = [item.decode() if isinstance(item, bytes) else item for item in actual.flat]
             assert texts == list(expected.flat), (texts, expected)

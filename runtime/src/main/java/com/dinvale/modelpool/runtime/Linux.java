@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 
 /**
@@ -19,7 +20,8 @@ import java.util.BitSet;
 @SuppressWarnings("restricted")
 public final class Linux {
     private static final int PR_SET_TIMERSLACK = 29;
-    private static final int PRIO_PROCESS = 0;
+    private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
+    private static final int SCHED_ATTR_BYTES = 48;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
@@ -29,6 +31,7 @@ public final class Linux {
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
+    private static final MemorySegment SYSCALL = findFunction("syscall");
 
     private Linux() {}
 
@@ -60,18 +63,23 @@ public final class Linux {
         }
     }
 
-    /** Returns false if the thread has exited, or if it lacks the privilege to lower its nice value. */
-    public static boolean setNice(int threadId, int nice) {
-        return callFunction(findFunction("setpriority"), PRIO_PROCESS, threadId, nice) == 0;
-    }
-
-    /** Enters or leaves {@code SCHED_IDLE}. Returns false if the thread has exited, or lacks the privilege to leave. */
-    public static boolean setIdlePolicy(int threadId, boolean idle) {
+    /**
+     * Sets a thread's policy ({@code SCHED_IDLE} or the normal one), nice value and time slice. Returns false if it has
+     * exited, or lacks the privilege to raise its priority.
+     *
+     * @param sliceNanos 0 is the default. From Linux 6.12, a thread that wakes preempts one with a longer slice.
+     */
+    public static boolean setScheduling(int threadId, boolean idle, int nice, long sliceNanos) {
         try (Arena arena = Arena.ofConfined()) {
-            long parameters = arena.allocate(JAVA_LONG, 8).address();
-            return callFunction(
-                            findFunction("sched_setscheduler"), threadId, idle ? SCHED_IDLE : SCHED_OTHER, parameters)
-                    == 0;
+            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+            // The fields size, sched_policy, sched_nice and sched_runtime of struct sched_attr.
+            attributes.asByteBuffer()
+                    .order(ByteOrder.nativeOrder())
+                    .putInt(0, SCHED_ATTR_BYTES)
+                    .putInt(4, idle ? SCHED_IDLE : SCHED_OTHER)
+                    .putInt(16, nice)
+                    .putLong(24, sliceNanos);
+            return callFunction(SYSCALL, SYS_SCHED_SETATTR, threadId, attributes.address()) == 0;
         }
     }
 

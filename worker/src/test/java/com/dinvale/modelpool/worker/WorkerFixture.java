@@ -50,6 +50,7 @@ final class WorkerFixture implements AutoCloseable {
     record Reply(WorkerMessage message, List<Tensor> outputs) {}
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
+    final CpuIsolation isolation;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
     private final ModelProcesses processes;
@@ -66,9 +67,10 @@ final class WorkerFixture implements AutoCloseable {
     WorkerFixture(
             Path directory, int slotCount, CpuIsolation.Mode mode, List<String> javaOptions, Path cacheDirectory) {
         this.directory = directory;
+        isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
         processes = loop.callAndWait(
-                () -> new ModelProcesses(loop, command, new CpuIsolation(mode, slotCount, 0), TIMEOUT));
+                () -> new ModelProcesses(loop, command, isolation, TIMEOUT));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)

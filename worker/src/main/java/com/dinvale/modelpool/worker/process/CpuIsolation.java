@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class CpuIsolation {
     private static final int BACKGROUND_NICE = 10;
+
+    /** Longer than the kernel's default of at most 3 ms, so that a thread of normal priority preempts when it wakes. */
+    private static final long BACKGROUND_SLICE_NANOS = 4_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(CpuIsolation.class);
 
     /** How non-critical work is ranked. journal/cpu-isolation.md has the measurements. */
@@ -106,8 +110,8 @@ public final class CpuIsolation {
     private boolean setPriority(int threadId, boolean critical) {
         return switch (mode) {
             case NONE -> true;
-            case NICE -> Linux.setNice(threadId, critical ? 0 : BACKGROUND_NICE);
-            case IDLE -> Linux.setIdlePolicy(threadId, !critical);
+            case NICE -> Linux.setScheduling(threadId, false, critical ? 0 : BACKGROUND_NICE, critical ? 0 : BACKGROUND_SLICE_NANOS);
+            case IDLE -> Linux.setScheduling(threadId, !critical, critical ? 0 : BACKGROUND_NICE, 0);
         };
     }
 
