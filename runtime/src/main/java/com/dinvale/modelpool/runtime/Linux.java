@@ -9,8 +9,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Path;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.BitSet;
 
 /**
@@ -73,7 +73,8 @@ public final class Linux {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             // The fields size, sched_policy, sched_nice and sched_runtime of struct sched_attr.
-            attributes.asByteBuffer()
+            attributes
+                    .asByteBuffer()
                     .order(ByteOrder.nativeOrder())
                     .putInt(0, SCHED_ATTR_BYTES)
                     .putInt(4, idle ? SCHED_IDLE : SCHED_OTHER)

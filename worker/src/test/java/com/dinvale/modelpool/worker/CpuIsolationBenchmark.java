@@ -88,7 +88,8 @@ public final class CpuIsolationBenchmark {
         for (int index = 0; !finished; index++) {
             long startNanos = System.nanoTime();
             hashArtifact();
-            worker.loadModel(WorkerFixture.createModel("large-" + index, artifact).setMemoryBytes(ARTIFACT_BYTES));
+            worker.loadModel(
+                    WorkerFixture.createModel("large-" + index, artifact).setMemoryBytes(ARTIFACT_BYTES));
             if (!finished) {
                 loadMillis.add((System.nanoTime() - startNanos) / 1_000_000);
             }

@@ -69,8 +69,7 @@ final class WorkerFixture implements AutoCloseable {
         this.directory = directory;
         isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
-        processes = loop.callAndWait(
-                () -> new ModelProcesses(loop, command, isolation, TIMEOUT));
+        processes = loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, TIMEOUT));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)

@@ -110,7 +110,9 @@ public final class CpuIsolation {
     private boolean setPriority(int threadId, boolean critical) {
         return switch (mode) {
             case NONE -> true;
-            case NICE -> Linux.setScheduling(threadId, false, critical ? 0 : BACKGROUND_NICE, critical ? 0 : BACKGROUND_SLICE_NANOS);
+            case NICE ->
+                Linux.setScheduling(
+                        threadId, false, critical ? 0 : BACKGROUND_NICE, critical ? 0 : BACKGROUND_SLICE_NANOS);
             case IDLE -> Linux.setScheduling(threadId, !critical, critical ? 0 : BACKGROUND_NICE, 0);
         };
     }
