@@ -3,6 +3,7 @@ package com.dinvale.modelpool.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ public final class NodeProcesses implements AutoCloseable {
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(90);
     private static final int LOG_TAIL_LINES = 8;
 
-    private final ProcessSpawner spawner = new ProcessSpawner();
+    private final ProcessSpawner workerSpawner = new ProcessSpawner();
     private final Map<String, ClusterNode> nodesById = new LinkedHashMap<>();
 
     /** Starts no node. */
@@ -50,7 +51,17 @@ public final class NodeProcesses implements AutoCloseable {
         }
         Directories.createDirectory(Path.of(node.logFile()).resolveSibling(""));
         synchronized (this) {
-            nodesById.put(id, node.withPid(spawner.spawnProcess(node.command(), node.logFile())));
+            nodesById.put(id, node.withPid(spawnNode(node)));
+        }
+    }
+
+    /** Linux divides a session's scheduler weight among its runnable threads, so only workers share a session. */
+    private long spawnNode(ClusterNode node) {
+        if (node.hasRole(NodeRole.WORKER)) {
+            return workerSpawner.spawnProcess(node.command(), node.logFile());
+        }
+        try (ProcessSpawner spawner = new ProcessSpawner()) {
+            return spawner.spawnProcess(node.command(), node.logFile());
         }
     }
 
@@ -155,6 +166,6 @@ public final class NodeProcesses implements AutoCloseable {
     /** Leaves the nodes running. */
     @Override
     public void close() {
-        spawner.close();
+        workerSpawner.close();
     }
 }
