@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -81,12 +82,13 @@ public final class ControllerNode implements RunningNode {
                 supervisor,
                 adminExecutor,
                 metrics::recordAdminCall);
-        Transport transport = new Transport(loop, node.security());
+        PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
+Transport transport = new Transport(loop, node.security());
         network.listen(
                 node.getListenAddress(settings.raftPort()),
                 request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
                         ? leaderEndpoint.handleForwarded(request.getBody())
-                        : supervisor.handleRequest(request));
+                        : peerHandler.handleRequest(request));
         LinkProtocol.createControl()
                 .listen(
                         transport,

@@ -118,7 +118,7 @@ public final class EpochOperations {
         }
         return ReplicatedState.parseState(
                 newest.getId().equals(supervisor.getStatus().getId())
-                        ? supervisor.readLocalState()
+                        ? supervisor.requireStorage().readLastState()
                         : Futures.parseBody(
                                 ControllerState.parser(),
                                 supervisor.sendCall(

@@ -50,13 +50,6 @@ public final class MemberSupervisor implements AutoCloseable {
     private final PeerNetwork network;
     private final MemberDirectory directory;
     private final long startNanos = System.nanoTime();
-    private final Executor diskExecutor = new ThreadPoolExecutor(
-            3,
-            3,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(32),
-            Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
     /** Guards every transition; fair, so that an operator's request gets its turn between two polls. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -142,48 +135,12 @@ public final class MemberSupervisor implements AutoCloseable {
         return leader == null ? "" : leader.getLinkAddress();
     }
 
-    /** Answers another controller, without blocking. */
-    public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
-        return switch (request.getKind()) {
-            case GET_STATUS -> CompletableFuture.completedFuture(getStatus().toByteString());
-            case GET_ORIGIN ->
-                CompletableFuture.completedFuture(requireStorage().origin().toByteString());
-            case GET_LOCAL_STATE ->
-                CompletableFuture.supplyAsync(() -> readLocalState().toByteString(), diskExecutor);
-            case COMMIT_BARRIER ->
-                requireMember(request)
-                        .commitCommand(StateCommand.newBuilder())
-                        .thenApply(index -> Int64Value.of(index).toByteString());
-            case STEP_DOWN -> requireMember(request).transferLeadership(null).thenApply(_ -> ByteString.EMPTY);
-            default -> {
-                RaftMember running = requireMember(request);
-                yield CompletableFuture.supplyAsync(() -> running.serveRaftRequest(request), diskExecutor);
-            }
-        };
-    }
-
-    private RaftMember requireMember(PeerRequest request) {
-        RaftMember running = member;
-        if (running == null || !running.getGroup().getGroupId().equals(request.getGroupId())) {
-            throw new OperationFailedException("not running in group " + request.getGroupId());
-        }
-        return running;
-    }
-
-    private GroupStorage requireStorage() {
+    GroupStorage requireStorage() {
         GroupStorage current = storage;
         if (current == null) {
             throw new OperationFailedException("the disk is empty");
         }
         return current;
-    }
-
-    ControllerState readLocalState() {
-        try {
-            return requireStorage().readLogEnd().state().message();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     MemberDirectory getDirectory() {

@@ -1,0 +1,44 @@
+package com.dinvale.modelpool.controller.raft;
+
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Answers the other controllers' recovery and Raft requests, without blocking the caller. */
+public final class PeerRequestHandler {
+    private final MemberSupervisor supervisor;
+    private final Executor diskExecutor = new ThreadPoolExecutor(3, 3, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(32), Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
+
+    public PeerRequestHandler(MemberSupervisor supervisor) {
+        this.supervisor = supervisor;
+    }
+
+    public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
+        return switch (request.getKind()) {
+            case GET_STATUS -> CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
+            case GET_ORIGIN -> CompletableFuture.completedFuture(supervisor.requireStorage().origin().toByteString());
+            case GET_LOCAL_STATE -> CompletableFuture.supplyAsync(() -> supervisor.requireStorage().readLastState().toByteString(), diskExecutor);
+            case COMMIT_BARRIER -> requireMember(request).commitCommand(StateCommand.newBuilder()).thenApply(index -> Int64Value.of(index).toByteString());
+            case STEP_DOWN -> requireMember(request).transferLeadership(null).thenApply(_ -> ByteString.EMPTY);
+            default -> {
+                RaftMember member = requireMember(request);
+                yield CompletableFuture.supplyAsync(() -> member.serveRaftRequest(request), diskExecutor);
+            }
+        };
+    }
+
+    private RaftMember requireMember(PeerRequest request) {
+        RaftMember member = supervisor.findMember();
+        if (member == null || !member.getGroup().getGroupId().equals(request.getGroupId())) {
+            throw new OperationFailedException("not running in group " + request.getGroupId());
+        }
+        return member;
+    }
+}
