@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -18,6 +17,7 @@ import com.dinvale.modelpool.controller.placement.PlacementService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
+import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.controller.raft.RaftMember;
 import com.dinvale.modelpool.controller.transfer.TrackerService;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -83,7 +83,7 @@ public final class ControllerNode implements RunningNode {
                 adminExecutor,
                 metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
-Transport transport = new Transport(loop, node.security());
+        Transport transport = new Transport(loop, node.security());
         network.listen(
                 node.getListenAddress(settings.raftPort()),
                 request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL

@@ -62,45 +62,46 @@ class ControllerRecoveryTest {
     }
 
     @Test
-void leaderWithoutAMajorityAnswersNoRead() {
-writeNextValue();
-String leader = fixture.findLeader();
-fixture.readPool(leader);
-fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::pauseNode);
-int status = fixture.getClient(leader).sendRequest("GET", "/v1/pool", null).status();
-fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::resumeNode);
+    void leaderWithoutAMajorityAnswersNoRead() {
+        writeNextValue();
+        String leader = fixture.findLeader();
+        fixture.readPool(leader);
+        fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::pauseNode);
+        int status =
+                fixture.getClient(leader).sendRequest("GET", "/v1/pool", null).status();
+        fixture.getOtherIds(leader).forEach(fixture.cluster.getProcesses()::resumeNode);
 
-assertThat(status).isEqualTo(503);
-fixture.assertValueEverywhere(lastValue);
-}
+        assertThat(status).isEqualTo(503);
+        fixture.assertValueEverywhere(lastValue);
+    }
 
-@Test
-void oldDiskWithEntriesOfADeposedLeaderCatchesUp(@TempDir Path directory) throws IOException {
-// Rolling every member back makes the next entry one that was never committed, as far as they know.
-writeNextValue();
-String leader = fixture.findLeader();
-fixture.saveDisk(leader, directory.resolve("base"));
-writeNextValue();
-fixture.saveDisk(leader, directory.resolve("divergent"));
-fixture.killNodes(fixture.getIds());
-for (String id : fixture.getIds()) {
-ControllerFixture.replaceDirectory(directory.resolve("base"), fixture.getDataDirectory(id));
-}
-fixture.startNodes(fixture.getIds());
-writeNextValue();
-long revision = writeNextValue();
-fixture.assertValueEverywhere(lastValue);
+    @Test
+    void oldDiskWithEntriesOfADeposedLeaderCatchesUp(@TempDir Path directory) throws IOException {
+        // Rolling every member back makes the next entry one that was never committed, as far as they know.
+        writeNextValue();
+        String leader = fixture.findLeader();
+        fixture.saveDisk(leader, directory.resolve("base"));
+        writeNextValue();
+        fixture.saveDisk(leader, directory.resolve("divergent"));
+        fixture.killNodes(fixture.getIds());
+        for (String id : fixture.getIds()) {
+            ControllerFixture.replaceDirectory(directory.resolve("base"), fixture.getDataDirectory(id));
+        }
+        fixture.startNodes(fixture.getIds());
+        writeNextValue();
+        long revision = writeNextValue();
+        fixture.assertValueEverywhere(lastValue);
 
-String follower = fixture.getOtherIds(fixture.findLeader()).getFirst();
-fixture.killNodes(List.of(follower));
-ControllerFixture.replaceDirectory(directory.resolve("divergent"), fixture.getDataDirectory(follower));
-fixture.cluster.restartNode(follower, false);
+        String follower = fixture.getOtherIds(fixture.findLeader()).getFirst();
+        fixture.killNodes(List.of(follower));
+        ControllerFixture.replaceDirectory(directory.resolve("divergent"), fixture.getDataDirectory(follower));
+        fixture.cluster.restartNode(follower, false);
 
-assertThat(fixture.describeMember(follower).path("revision").asLong()).isGreaterThanOrEqualTo(revision);
-fixture.assertValueEverywhere(lastValue);
-}
+        assertThat(fixture.describeMember(follower).path("revision").asLong()).isGreaterThanOrEqualTo(revision);
+        fixture.assertValueEverywhere(lastValue);
+    }
 
-@ParameterizedTest(name = "empty disk: {0}")
+    @ParameterizedTest(name = "empty disk: {0}")
     @ValueSource(booleans = {false, true})
     void memberThatLostAWriteWaitsForTheOneThatHasIt(boolean emptyDisk, @TempDir Path directory) throws IOException {
         writeNextValue();

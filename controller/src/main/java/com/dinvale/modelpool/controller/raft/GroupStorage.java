@@ -90,14 +90,14 @@ record GroupStorage(Path directory, GroupOrigin origin) {
     }
 
     ControllerState readLastState() {
-try {
-return readLogEnd().state().message();
-} catch (IOException e) {
-throw new OperationFailedException("cannot read the log in " + directory + ": " + e, e);
-}
-}
+        try {
+            return readLogEnd().state().message();
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot read the log in " + directory + ": " + e, e);
+        }
+    }
 
-/** Replays the newest snapshot and the log. A torn write at the end of the open segment ends the log. */
+    /** Replays the newest snapshot and the log. A torn write at the end of the open segment ends the log. */
     LogEnd readLogEnd() throws IOException {
         Path groupDirectory = getRaftDirectory().resolve(getGroup().getGroupId());
         Path snapshot = listFiles(groupDirectory.resolve("sm")).stream()

@@ -14,7 +14,13 @@ import java.util.concurrent.TimeUnit;
 /** Answers the other controllers' recovery and Raft requests, without blocking the caller. */
 public final class PeerRequestHandler {
     private final MemberSupervisor supervisor;
-    private final Executor diskExecutor = new ThreadPoolExecutor(3, 3, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(32), Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
+    private final Executor diskExecutor = new ThreadPoolExecutor(
+            3,
+            3,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(32),
+            Thread.ofPlatform().name("raft-request-", 0).daemon().factory());
 
     public PeerRequestHandler(MemberSupervisor supervisor) {
         this.supervisor = supervisor;
@@ -22,10 +28,18 @@ public final class PeerRequestHandler {
 
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
         return switch (request.getKind()) {
-            case GET_STATUS -> CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
-            case GET_ORIGIN -> CompletableFuture.completedFuture(supervisor.requireStorage().origin().toByteString());
-            case GET_LOCAL_STATE -> CompletableFuture.supplyAsync(() -> supervisor.requireStorage().readLastState().toByteString(), diskExecutor);
-            case COMMIT_BARRIER -> requireMember(request).commitCommand(StateCommand.newBuilder()).thenApply(index -> Int64Value.of(index).toByteString());
+            case GET_STATUS ->
+                CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
+            case GET_ORIGIN ->
+                CompletableFuture.completedFuture(
+                        supervisor.requireStorage().origin().toByteString());
+            case GET_LOCAL_STATE ->
+                CompletableFuture.supplyAsync(
+                        () -> supervisor.requireStorage().readLastState().toByteString(), diskExecutor);
+            case COMMIT_BARRIER ->
+                requireMember(request)
+                        .commitCommand(StateCommand.newBuilder())
+                        .thenApply(index -> Int64Value.of(index).toByteString());
             case STEP_DOWN -> requireMember(request).transferLeadership(null).thenApply(_ -> ByteString.EMPTY);
             default -> {
                 RaftMember member = requireMember(request);
