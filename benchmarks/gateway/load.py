@@ -81,7 +81,8 @@ def create_request(server: Server, load: Load) -> tuple[str, list[str], bytes]:
 
 def read_cpu_seconds(pid: int) -> float:
     """Return the CPU time of all threads of a process."""
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measurement:

@@ -29,6 +29,7 @@ defaults
     timeout server 30s
 listen rest
     bind 127.0.0.1:{http_port}
+    http-request return status 429 content-type application/json string {{}} if {{ path_beg /v2/models/refused/ }}
     server upstream 127.0.0.1:{upstream.http_port}
 listen grpc
     bind 127.0.0.1:{grpc_port} proto h2
@@ -134,7 +135,7 @@ class Benchmark:
         cluster = ["--dir", str(self.directory / "cluster")]
         self.stack.callback(run_command, *modelpool, "down", *cluster)
         run_command(
-            *modelpool, "up", *cluster, "--empty", "--gateways=1", "--controllers=1", "--workers=4", "--worker-slots=4"
+            *modelpool, "up", *cluster, "--empty", "--gateways=1", "--controllers=1", "--workers=4", "--worker-slots=32"
         )
         artifact = self.directory / "model"
         artifact.write_text('{"compute_ms": 0, "load_ms": 0, "compute": "wait", "key": "benchmark"}\n')
@@ -144,7 +145,7 @@ class Benchmark:
             "memory": "64MiB",
         }
         models = [
-            {"name": "served", "quota": {"rate": 1_000_000}, "reserve": {"slots": 12, "replicas": 4}},
+            {"name": "served", "quota": {"rate": 1_000_000}, "reserve": {"slots": 100, "replicas": 4}},
             {"name": "refused", "quota": {"rate": 1}, "reserve": {"slots": 0.1, "replicas": 1}},
             {
                 "name": "critical",
@@ -174,6 +175,14 @@ class Benchmark:
             for name, load in cases:
                 measurement = run_load(servers[name], load, self.seconds, self.load_cpus)
                 print(f"{name:10}{load.protocol:12}{load.model:8}{load.element_bytes:8} B {measurement}", flush=True)
+
+    def measure_java_client(self) -> None:
+        """Time small and large requests through the Java client."""
+        for _ in range(self.repeat_count):
+            for size in (100, 4 << 20):
+                command = ["taskset", "-c", self.load_cpus, str(self.home / "bin/modelpool"), "measure", "served"]
+                command += [f"--dir={self.directory}/cluster", f"--input-size={size}", f"--duration={self.seconds}s"]
+                print(f"gateway   java-client served  {size:8} B {run_command(*command)}", flush=True)
 
     def measure_interference(self, gateway: Server) -> None:
         """Time a critical model at 500 requests/s, alone and beside each flood."""
@@ -206,7 +215,7 @@ def main() -> None:
     cpus = [cpu for cpu in sorted(os.sched_getaffinity(0)) if cpu >= arguments.first_cpu]
     if len(cpus) < 6:
         parser.error(f"6 CPUs from --first-cpu on are needed, but there are {len(cpus)}")
-    saturated = [Load(protocol, model) for model in ("served", "refused") for protocol in PROTOCOLS]
+    saturated = [Load(protocol, model, in_flight=256) for model in ("served", "refused") for protocol in PROTOCOLS]
     with ExitStack() as stack:
         benchmark = Benchmark(stack, cpus, arguments.seconds, arguments.repeats)
         if "frontends" in arguments.comparisons:
@@ -216,16 +225,18 @@ def main() -> None:
         if arguments.comparisons == ["frontends"]:
             return
         gateway = {"gateway": benchmark.start_gateway()}
+        haproxy = {"haproxy": benchmark.start_haproxy()} if {"saturated", "paced"} & set(arguments.comparisons) else {}
         if "interference" in arguments.comparisons:
             benchmark.measure_interference(gateway["gateway"])
         if "saturated" in arguments.comparisons:
-            benchmark.compare_servers(gateway, saturated)
+            benchmark.compare_servers(gateway | haproxy, saturated)
         if "paced" in arguments.comparisons:
             paced = [
                 Load(protocol, "served", in_flight=32, rate=rate) for rate in (2500, 20_000) for protocol in PROTOCOLS
             ]
-            benchmark.compare_servers(gateway | {"haproxy": benchmark.start_haproxy()}, paced)
+            benchmark.compare_servers(gateway | haproxy, paced)
         if "sizes" in arguments.comparisons:
+            benchmark.measure_java_client()
             benchmark.compare_servers(
                 gateway, [Load(protocol, "served", size, 1) for size in (100, 4 << 20) for protocol in PROTOCOLS]
             )

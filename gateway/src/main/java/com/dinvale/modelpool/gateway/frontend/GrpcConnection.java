@@ -342,6 +342,8 @@ final class GrpcConnection extends Http2ConnectionHandler {
             decoderEnforceMaxRstFramesPerWindow(0, 0);
             encoderEnforceMaxRstFramesPerWindow(0, 0);
             gracefulShutdownTimeoutMillis(0);
+            // No request header is forwarded or written back unencoded, so checking each character protects nothing.
+            validateHeaders(false);
             return super.build();
         }
 
