@@ -42,6 +42,8 @@ final class Leader implements PolicyLog {
         }
         timers.add(process.scheduleRepeating(
                 HEARTBEAT_NANOS, () -> broadcastMessage(ControllerMessage.getDefaultInstance())));
+        // Raft's own heartbeats end the term of a leader that is deposed or has no majority.
+        timers.add(process.scheduleRepeating(World.SECOND, () -> confirmLeadership(_ -> {})));
     }
 
     private Scheduler createFastClock() {

@@ -44,7 +44,11 @@ final class PinnedReplicaChecker {
                     .flatMap(id -> listReadyReplicas(id).stream())
                     .filter(replica -> replica.getModel().equals(model.getName()))
                     .count();
-            if (eviction.getCause() == Eviction.Cause.DISPLACED || remainingCount < model.getReserveReplicas()) {
+            // A swap for a ready replica on the same worker takes nothing from a reserve that is already short.
+            boolean swapped = listReadyReplicas(workerId).stream()
+                    .anyMatch(replica -> replica.getModel().equals(model.getName()));
+            if (eviction.getCause() == Eviction.Cause.DISPLACED
+                    || (!swapped && remainingCount < model.getReserveReplicas())) {
                 throw new ViolationException(
                         "P6",
                         "the pinned replica of " + eviction.getDigest() + " on " + workerId + " is evicted as "
