@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /** Keeps each model's pinned replicas and reserved slots whole, and moves them to its target digest. */
 final class ReservePlanner {
@@ -103,6 +104,7 @@ final class ReservePlanner {
         if (model.isCritical()) {
             fillReserve(model, WorkerState.SUSPECT_NANOS, ReplicaRequest.Mode.PROMOTE);
         }
+        takeOverSlots(model);
         rollout.blocked = !startSuccessors(model, silenceLimit);
         if (!placed || rollout.blocked) {
             model.reserveIncomplete = true;
@@ -145,7 +147,7 @@ final class ReservePlanner {
         if (mode == ReplicaRequest.Mode.PROMOTE) {
             return false;
         }
-        addSlots(model, pinned);
+        addSlots(model, pinned, model.getReserveSlots() - sumSlots(pinned));
         if (pinned.size() < count) {
             makeRoom(model, count - pinned.size());
         } else if (!isWhole(model, pinned)) {
@@ -188,9 +190,9 @@ final class ReservePlanner {
                         && worker.replicas.stream().noneMatch(replica -> replica.model == model && replica.isPinned()));
     }
 
-    /** Spreads the slots that are still missing over the replicas in {@code pinned}. */
-    private void addSlots(ModelState model, List<Replica> pinned) {
-        double missingSlots = model.getReserveSlots() - sumSlots(pinned);
+    /** Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. */
+    private void addSlots(ModelState model, List<Replica> pinned, double slots) {
+        double missingSlots = slots;
         List<Replica> growing = new ArrayList<>();
         pinned.stream().filter(replica -> replica.worker.isAssignable()).forEach(growing::add);
         growing.sort(Comparator.comparingDouble(replica -> replica.reservedSlots));
@@ -230,6 +232,21 @@ final class ReservePlanner {
         if (!model.isFailingToLoad() && nowNanos - nextDefragmentationNanos >= 0) {
             nextDefragmentationNanos = nowNanos + DEFRAGMENTATION_PERIOD_NANOS;
             new Defragmenter(cluster, model).retireObstacles(count);
+        }
+    }
+
+    /** Lets the successors reserve what one outdated replica holds, where only its slots keep it from being released. */
+    private void takeOverSlots(ModelState model) {
+        List<Replica> staying = selectStaying(model, WorkerState.SUSPECT_NANOS);
+        if (staying.size() > model.getReserveReplicas()
+                && staying.stream().allMatch(replica -> replica.isEstablished(cluster.getNanos()))) {
+            double spareSlots = sumSlots(staying) - model.getReserveSlots();
+            OptionalDouble heldSlots = staying.stream()
+                    .filter(model::isOutdated)
+                    .mapToDouble(replica -> replica.reservedSlots)
+                    .min();
+            staying.removeIf(model::isOutdated);
+            heldSlots.ifPresent(slots -> addSlots(model, staying, slots - spareSlots));
         }
     }
 

@@ -116,7 +116,7 @@ final class ReserveReleaser {
         if (excess <= TOLERANCE) {
             return;
         }
-        boolean releasePending = holders.size() > model.getReserveReplicas()
+        boolean releasePending = model.countReplicas(Replica::isPinned) > model.getReserveReplicas()
                 && model.replicas.stream()
                         .anyMatch(replica -> replica.isPinned()
                                 && (replica.isLeaving()

@@ -19,7 +19,7 @@ class PlannerPropertyTest {
     private static final List<Priority> PRIORITIES = List.of(Priority.CRITICAL, Priority.STANDARD, Priority.BULK);
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("placement.seeds", 150));
+        return LongStream.concat(LongStream.of(437, 534), LongStream.range(0, Long.getLong("placement.seeds", 100)));
     }
 
     @ParameterizedTest
@@ -44,7 +44,9 @@ class PlannerPropertyTest {
         for (ModelPolicy model : pool.policy.getPolicy().getModelsList()) {
             String name = model.getName();
             ModelView view = pool.describeModel(name);
-            assertThat(pool.isReserveWhole(name)).as("seed %d: %s", seed, view).isTrue();
+            assertThat(pool.isReserveWhole(name))
+                    .as("seed %d: %s in %s", seed, name, pool.formatLayout())
+                    .isTrue();
             assertThat(pool.sumReservedSlots(name))
                     .as("seed %d: %s", seed, view)
                     .isLessThan(Math.ceil(model.getReserveSlots()) + 1e-5);

@@ -261,6 +261,21 @@ final class SimulatedPool {
                 .toList();
     }
 
+    /** Lists each worker's pinned replicas as name/MiB/reserved slots. */
+    String formatLayout() {
+        return workersById.values().stream()
+                .map(worker -> worker.core.listReplicas().stream()
+                        .filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED)
+                        .map(replica -> "%s/%d/%.2f"
+                                .formatted(
+                                        replica.getDigest(),
+                                        replica.getMemoryBytes() >> 20,
+                                        replica.getExclusiveSlots() + replica.getReservedShare()))
+                        .toList())
+                .toList()
+                .toString();
+    }
+
     ModelView describeModel(String name) {
         return Objects.requireNonNull(planner.createInspector().findModel(name));
     }
