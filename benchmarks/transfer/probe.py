@@ -1,5 +1,6 @@
-"""Prints the delay of 2 KiB messages over loopback, between the "start" line on standard input and the next line."""
+"""Prints the delay of 2 KiB messages through the router, between the "start" line on standard input and the next line."""
 
+import os
 import select
 import socket
 import sys
@@ -9,8 +10,10 @@ PAYLOAD_BYTES = 2048
 
 
 def measure_delays() -> list[float]:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        client = socket.create_connection(listener.getsockname())
+    with socket.create_server((os.environ["LISTEN_HOST"], 0)) as listener:
+        client = socket.create_connection(
+            (os.environ["ROUTER_HOST"], listener.getsockname()[1])
+        )
         server = listener.accept()[0]
     for end in (client, server):
         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -19,7 +22,7 @@ def measure_delays() -> list[float]:
         start = time.perf_counter()
         client.sendall(bytes(PAYLOAD_BYTES))
         server.recv(PAYLOAD_BYTES, socket.MSG_WAITALL)
-        # Both directions share the device's queue, so one crossing is what a round trip waits on a duplex link.
+        # One crossing of the queue is what a round trip waits on a duplex link.
         samples.append((time.perf_counter() - start) * 1000)
     return sorted(samples)
 

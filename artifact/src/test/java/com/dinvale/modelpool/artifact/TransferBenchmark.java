@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
+import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Security;
 import java.io.UncheckedIOException;
 import java.nio.file.*;
@@ -88,7 +89,15 @@ public final class TransferBenchmark {
                     true,
                     true,
                     Boolean.parseBoolean(options.get("pacing")));
-            Worker worker = fleet.addWorker("worker-" + index, settings, Security.LOOPBACK);
+            Worker worker = fleet.addWorker(
+                    new NodeSettings(
+                            "worker-" + index,
+                            fleet.directory.resolve("worker-" + index),
+                            System.getenv().getOrDefault("LISTEN_HOST", "127.0.0.1"),
+                            System.getenv().getOrDefault("ROUTER_HOST", "127.0.0.1"),
+                            0,
+                            new Security(null, true)),
+                    settings);
             if (faulty && !fault.equals("uneven")) {
                 affected.add(worker);
             }

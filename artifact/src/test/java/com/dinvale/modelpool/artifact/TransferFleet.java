@@ -142,7 +142,11 @@ final class TransferFleet implements AutoCloseable {
     }
 
     Worker addWorker(String id, TransferSettings settings, Security security) {
-        Worker worker = new Worker(createNode(id, 0, security), settings);
+        return addWorker(createNode(id, 0, security), settings);
+    }
+
+    Worker addWorker(NodeSettings node, TransferSettings settings) {
+        Worker worker = new Worker(node, settings);
         runOnLoop(() -> {
             workers.add(worker);
             worker.joinLeader();

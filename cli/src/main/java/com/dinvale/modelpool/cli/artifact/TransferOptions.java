@@ -26,8 +26,8 @@ public final class TransferOptions extends StoreOptions {
     @Option(
             names = "--transfer",
             paramLabel = "SCHEME",
-            description = "Where artifacts come from: chain, swarm or store (default: store).")
-    TransferScheme scheme = TransferScheme.STORE;
+            description = "Where artifacts come from: chain, swarm or store (default: chain).")
+    TransferScheme scheme = TransferScheme.CHAIN;
 
     @Option(
             names = "--cache-size",

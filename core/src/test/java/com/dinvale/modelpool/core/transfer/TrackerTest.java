@@ -1,0 +1,146 @@
+package com.dinvale.modelpool.core.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import java.util.*;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class TrackerTest {
+    private static final String DIGEST = "artifact";
+    private final VirtualScheduler scheduler = new VirtualScheduler();
+    private final Tracker tracker = new Tracker(scheduler, new SplittableRandom(1));
+    private final Map<String, TrackerReply> replies = new TreeMap<>();
+    private final Set<String> silent = new HashSet<>();
+
+    private String addWorker(String id) {
+        tracker.addWorker(id, id, () -> !silent.contains(id), reply -> replies.put(id, reply));
+        return id;
+    }
+
+    private void reportCached(String id, String digest) {
+        tracker.onRequest(
+                id, TrackerRequest.newBuilder().addCachedDigests(digest).build());
+    }
+
+    private void requestSources(String id, SourceRequest.Builder request) {
+        tracker.onRequest(id, TrackerRequest.newBuilder().addFetches(request).build());
+    }
+
+    private static SourceRequest.Builder createRequest(TransferScheme scheme) {
+        return SourceRequest.newBuilder().setDigest(DIGEST).setScheme(scheme);
+    }
+
+    private void startFetches(TransferScheme scheme, int seedCount, int fetchCount) {
+        IntStream.range(0, seedCount).forEach(index -> reportCached(addWorker("seed-" + index), DIGEST));
+        IntStream.range(0, fetchCount)
+                .forEach(index -> requestSources(addWorker("worker-" + index), createRequest(scheme)));
+    }
+
+    private List<String> listUploaders() {
+        return replies.values().stream()
+                .flatMap(reply -> reply.getPeersList().stream())
+                .toList();
+    }
+
+    private boolean reachesOrigin(String id, Set<String> visited) {
+        return !silent.contains(id)
+                && visited.add(id)
+                && (id.startsWith("seed")
+                        || replies.get(id).getStorePermitted()
+                        || replies.get(id).getPeersList().stream().anyMatch(peer -> reachesOrigin(peer, visited)));
+    }
+
+    @Test
+    void chainsUseEveryUploadLinkOnceAndNoStore() {
+        startFetches(TransferScheme.CHAIN, 40, 300);
+        assertThat(listUploaders()).hasSize(300).doesNotHaveDuplicates();
+        assertThat(replies.values()).noneMatch(TrackerReply::getStorePermitted);
+        assertThat(tracker.getCachingWorkers(DIGEST)).hasSize(40);
+    }
+
+    @Test
+    void swarmHasOneStoreReaderAndEvenUploads() {
+        startFetches(TransferScheme.SWARM, 0, 300);
+        assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
+                .hasSize(1);
+        List<String> uploaders = listUploaders();
+        assertThat(replies.keySet())
+                .allMatch(id -> Collections.frequency(uploaders, id) <= 5 && reachesOrigin(id, new HashSet<>()));
+    }
+
+    @Property(tries = 200, seed = "1")
+    void everyFetchReachesAnOriginAfterFailures(@ForAll long seed, @ForAll boolean swarm) {
+        TrackerTest test = new TrackerTest();
+        test.checkRepair(new Random(seed), swarm ? TransferScheme.SWARM : TransferScheme.CHAIN);
+    }
+
+    private void checkRepair(Random random, TransferScheme scheme) {
+        startFetches(scheme, random.nextInt(3), 40);
+        for (int round = 0; round < 4; round++) {
+            for (int count = 0; count < 5; count++) {
+                String id = random.nextInt(8) == 0 ? "seed-" + random.nextInt(2) : "worker-" + random.nextInt(40);
+                silent.add(id);
+                if (random.nextBoolean()) {
+                    tracker.removeWorker(id);
+                }
+            }
+            replies.keySet().removeAll(silent);
+            List<String> ids = new ArrayList<>(replies.keySet());
+            Collections.shuffle(ids, random);
+            for (String id : ids) {
+                List<String> failed = replies.get(id).getPeersList().stream()
+                        .filter(silent::contains)
+                        .toList();
+                if (!failed.isEmpty()) {
+                    requestSources(id, createRequest(scheme).addAllFailedPeers(failed));
+                }
+            }
+            if (scheme == TransferScheme.SWARM) {
+                // A member of a swarm that gets no chunks asks again.
+                ids.stream()
+                        .filter(id -> !reachesOrigin(id, new HashSet<>()))
+                        .forEach(id -> requestSources(id, createRequest(scheme)));
+            }
+            assertThat(ids).allMatch(id -> reachesOrigin(id, new HashSet<>()));
+            assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
+                    .hasSizeLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void permitsGoByPriorityAndNobodyWaitsForLong() {
+        for (int index = 0; index < Tracker.STORE_PERMITS; index++) {
+            requestSources(
+                    addWorker("reader-" + index),
+                    createRequest(TransferScheme.CHAIN).setDigest("digest-" + index));
+        }
+        for (Priority priority : List.of(Priority.BULK, Priority.STANDARD, Priority.CRITICAL)) {
+            requestSources(
+                    addWorker(priority.name()),
+                    createRequest(TransferScheme.CHAIN)
+                            .setDigest(priority.name())
+                            .setPriority(priority));
+            assertThat(replies.get(priority.name()).getStorePermitted()).isEqualTo(priority == Priority.CRITICAL);
+        }
+        reportCached("CRITICAL", "CRITICAL");
+        reportCached("reader-0", "digest-0");
+        assertThat(replies.get("STANDARD").getStorePermitted()).isTrue();
+        assertThat(replies.get("BULK").getStorePermitted()).isFalse();
+
+        scheduler.advanceBy(Tracker.MAX_PERMIT_WAIT_NANOS);
+        assertThat(replies.get("BULK").getStorePermitted()).isTrue();
+    }
+
+    @Test
+    void newLeaderAdoptsRunningTransfersWithoutACycle() {
+        requestSources(addWorker("child"), createRequest(TransferScheme.CHAIN).addCurrentPeers("root"));
+        requestSources(addWorker("root"), createRequest(TransferScheme.CHAIN));
+        assertThat(replies).containsOnlyKeys("root");
+        assertThat(replies.get("root").getStorePermitted()).isTrue();
+    }
+}
