@@ -1,28 +1,34 @@
 package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.core.transfer.DelayPacer;
-import io.netty.channel.*;
+
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.*;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Has the kernel space out a sender's packets at the rate of a {@link DelayPacer}. It samples only while the socket does
- * not accept everything at once, so it costs nothing on a link that is not the bottleneck.
+ * Has the kernel space out a sender's packets at the rate of a {@link DelayPacer}. It samples only while a large write
+ * is under way, so it costs nothing for small artifacts.
  */
 public final class PacingHandler extends ChannelDuplexHandler {
     private static final ChannelOption<Integer> MAX_PACING_RATE =
             new IntegerUnixChannelOption("SO_MAX_PACING_RATE", 1, 47);
-    private static final long UNSENT_BYTES_LIMIT = 256 << 10;
+    private static final int NO_LIMIT = -1;
+/** Smaller chunks cannot build a long queue, because few are outstanding. */
+private static final long MIN_PACED_BYTES = 128 << 10;
+
+private static final long UNSENT_BYTES_LIMIT = 256 << 10;
     private static final long MIN_SAMPLE_NANOS = 2_000_000;
     private static final long MAX_SAMPLE_NANOS = 50_000_000;
 
     private final DelayPacer pacer = new DelayPacer();
     private final EpollTcpInfo info = new EpollTcpInfo();
     private final EpollSocketChannel channel;
-    private long bytesPerSecond = DelayPacer.UNLIMITED;
+    private long appliedRate = DelayPacer.MAX_BYTES_PER_SECOND;
     private int pendingWriteCount;
     private boolean sampling;
 
@@ -43,40 +49,33 @@ public final class PacingHandler extends ChannelDuplexHandler {
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        long byteCount = message instanceof FileRegion region ? region.count() : message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
+        if (byteCount >= MIN_PACED_BYTES && !sampling) {
+            sampling = true;
+            applyRate();
+            channel.eventLoop().schedule(this::takeSample, MIN_SAMPLE_NANOS, TimeUnit.NANOSECONDS);
+        }
         pendingWriteCount++;
         context.write(message, promise.unvoid().addListener(written -> pendingWriteCount--));
     }
 
-    @Override
-    public void flush(ChannelHandlerContext context) {
-        context.flush();
-        if (pendingWriteCount > 0 && !sampling) {
-            sampling = true;
-            channel.eventLoop().schedule(this::takeSample, MIN_SAMPLE_NANOS, TimeUnit.NANOSECONDS);
-        }
-    }
-
     private void takeSample() {
-        sampling = channel.isActive();
-        if (!sampling) {
+        if (!channel.isActive()) {
             return;
         }
         long roundTripNanos = readRoundTripNanos();
-        long inFlightBytes = info.unacked() * info.sndMss();
-        // With nothing in flight the receiver or the pacing is the limit, and a long round trip is a delayed
-        // acknowledgement.
-        long rate = pacer.updateRate(inFlightBytes == 0 ? pacer.getBaseNanos() : roundTripNanos, inFlightBytes);
-        if (rate != bytesPerSecond) {
-            bytesPerSecond = rate;
-            channel.config().setOption(MAX_PACING_RATE, rate == DelayPacer.UNLIMITED ? -1 : (int) rate);
-        }
-        sampling = pendingWriteCount > 0;
+        pacer.updateRate(roundTripNanos, info.unacked() * info.sndMss());
+        applyRate();
+        sampling = pendingWriteCount > 0 || info.unacked() > 0;
         if (sampling) {
-            channel.eventLoop()
-                    .schedule(
-                            this::takeSample,
-                            Math.clamp(roundTripNanos, MIN_SAMPLE_NANOS, MAX_SAMPLE_NANOS),
-                            TimeUnit.NANOSECONDS);
+            channel.eventLoop().schedule(this::takeSample, Math.clamp(roundTripNanos, MIN_SAMPLE_NANOS, MAX_SAMPLE_NANOS), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void applyRate() {
+        if (pacer.getBytesPerSecond() != appliedRate && channel.isActive()) {
+            appliedRate = pacer.getBytesPerSecond();
+            channel.config().setOption(MAX_PACING_RATE, appliedRate == DelayPacer.MAX_BYTES_PER_SECOND ? NO_LIMIT : (int) appliedRate);
         }
     }
 }

@@ -34,7 +34,7 @@ public final class StoreNode implements RunningNode {
                         TlsCredentials.Usage.HTTP_SERVER,
                         MAX_CONNECTIONS,
                         channel -> channel.pipeline()
-                                .addFirst(new PacingHandler(channel))
+                                .addLast(new PacingHandler(channel))
                                 .addLast(
                                         new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(1 << 20)),
                                         new HttpResponseEncoder(),

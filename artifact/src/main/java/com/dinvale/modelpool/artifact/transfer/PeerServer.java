@@ -45,7 +45,7 @@ final class PeerServer {
     void acceptChannel(Channel channel) {
         Upload upload = new Upload(this, channel);
         if (settings.pacingEnabled()) {
-            channel.pipeline().addFirst(new PacingHandler(channel));
+            channel.pipeline().addLast(new PacingHandler(channel));
         }
         channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
         uploads.add(upload);

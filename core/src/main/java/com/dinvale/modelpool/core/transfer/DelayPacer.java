@@ -1,45 +1,47 @@
 package com.dinvale.modelpool.core.transfer;
 
 /**
- * Chooses the sending rate of one connection from its round-trip time, so that a transfer fills its link without filling
- * the queue that requests share with it. It needs no link speed: when a queue forms, the bytes in flight divided by the
- * round-trip time are what the link delivers.
+ * Chooses the sending rate of one connection from its queueing delay, so that a transfer fills its link without filling
+ * the queue that requests share with it. It needs no link speed. journal/transfer-pacing.md has the measurements.
  */
 public final class DelayPacer {
-    public static final long UNLIMITED = Integer.MAX_VALUE;
-    private static final long MIN_TARGET_NANOS = 1_000_000;
+    public static final long MAX_BYTES_PER_SECOND = Integer.MAX_VALUE;
+    private static final double INITIAL_BYTES_PER_SECOND = 32e6;
+    private static final long MIN_TARGET_NANOS = 1_500_000;
     /** Delay from other traffic cannot push the rate below this many bytes per round trip. */
     private static final long MIN_WINDOW_BYTES = 16 << 10;
 
-    private static final double DECREASE_FACTOR = 0.85;
-    private static final double MIN_INCREASE = 0.01;
-    private static final double MAX_INCREASE = 0.25;
-    private static final int CAUTIOUS_SAMPLES = 16;
+    private static final double DECREASE_FACTOR = 0.93;
+    private static final double MIN_INCREASE = 0.005;
+    private static final double MAX_INCREASE = 0.2;
+    private static final int CAUTIOUS_SAMPLES = 40;
 
     private long baseNanos = Long.MAX_VALUE;
-    private double bytesPerSecond = UNLIMITED;
-    private int clearSamples;
+    private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    /** Samples since the last queue; a new connection starts at the fastest growth. */
+    private int clearSamples = CAUTIOUS_SAMPLES + (int) (MAX_INCREASE / MIN_INCREASE);
 
-    /** Takes a sample while data waits to be sent, about once per round trip, and returns the rate in bytes per second. */
-    public long updateRate(long roundTripNanos, long inFlightBytes) {
-        recordRoundTrip(roundTripNanos);
-        double roundTripsPerSecond = 1e9 / Math.max(1, roundTripNanos);
-        if (roundTripNanos - baseNanos > Math.max(MIN_TARGET_NANOS, baseNanos)) {
+    /** Takes a sample while data is being sent, about once per round trip, and returns the rate in bytes per second. */
+    public long updateRate(long smoothedRoundTripNanos, long inFlightBytes) {
+        recordRoundTrip(smoothedRoundTripNanos);
+        long limitNanos = baseNanos + Math.max(MIN_TARGET_NANOS, baseNanos);
+        // The smoothed round trip lags. The bytes in flight do not, so they show a queue first, and its end too.
+        boolean windowFull = inFlightBytes > Math.max(MIN_WINDOW_BYTES, bytesPerSecond * limitNanos / 1e9);
+boolean queued = windowFull || (smoothedRoundTripNanos > 2 * limitNanos && inFlightBytes > 4 * MIN_WINDOW_BYTES);
+        if (queued) {
             clearSamples = 0;
-            double window = Math.max(MIN_WINDOW_BYTES, DECREASE_FACTOR * inFlightBytes);
-            // One sample of the bytes in flight is noisy, so a limited rate at most halves.
-            double floor = bytesPerSecond < UNLIMITED ? bytesPerSecond / 2 : 0;
-            bytesPerSecond = Math.min(bytesPerSecond, Math.max(floor, window * roundTripsPerSecond));
-        } else {
+            double deliveryRate = inFlightBytes * 1e9 / Math.max(1, smoothedRoundTripNanos);
+            bytesPerSecond = Math.min(bytesPerSecond, DECREASE_FACTOR * Math.max(bytesPerSecond / 2, deliveryRate));
+        } else if (smoothedRoundTripNanos <= limitNanos || inFlightBytes <= MIN_WINDOW_BYTES) {
             // The rate stays near the one at which the queue formed, and grows faster once that is evidently too low.
             double increase = MIN_INCREASE * Math.max(1, ++clearSamples - CAUTIOUS_SAMPLES);
-            bytesPerSecond = Math.min(UNLIMITED, bytesPerSecond * (1 + Math.min(MAX_INCREASE, increase)));
+            bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * (1 + Math.min(MAX_INCREASE, increase)));
         }
-        return (long) bytesPerSecond;
+        return getBytesPerSecond();
     }
 
-    public long getBaseNanos() {
-        return baseNanos;
+    public long getBytesPerSecond() {
+        return (long) bytesPerSecond;
     }
 
     /** Records a round trip without changing the rate; the shortest one counts as that of an empty queue. */

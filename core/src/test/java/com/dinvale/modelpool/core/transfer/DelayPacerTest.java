@@ -14,7 +14,7 @@ class DelayPacerTest {
     void fillsALinkOfAnySpeedAndKeepsItsQueueShort(double linkRate, double baseSeconds) {
         DelayPacer pacer = new DelayPacer();
         pacer.recordRoundTrip((long) (baseSeconds * 1e9));
-        double rate = DelayPacer.UNLIMITED;
+        double rate = (double) pacer.getBytesPerSecond();
         double queueSeconds = 0;
         double totalSeconds = 0;
         double deliveredBytes = 0;
