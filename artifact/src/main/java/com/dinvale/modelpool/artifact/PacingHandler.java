@@ -1,13 +1,12 @@
 package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.core.transfer.DelayPacer;
-
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.*;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.*;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,12 +17,12 @@ public final class PacingHandler extends ChannelDuplexHandler {
     private static final ChannelOption<Integer> MAX_PACING_RATE =
             new IntegerUnixChannelOption("SO_MAX_PACING_RATE", 1, 47);
     private static final int NO_LIMIT = -1;
-/** Smaller chunks cannot build a long queue, because few are outstanding. */
-private static final long MIN_PACED_BYTES = 128 << 10;
+    /** Smaller chunks cannot build a long queue, because few are outstanding. */
+    private static final long MIN_PACED_BYTES = 128 << 10;
 
-private static final long UNSENT_BYTES_LIMIT = 256 << 10;
-    private static final long MIN_SAMPLE_NANOS = 2_000_000;
-    private static final long MAX_SAMPLE_NANOS = 50_000_000;
+    private static final long UNSENT_BYTES_LIMIT = 256 << 10;
+    /** A receiver may delay its acknowledgement of these, so they are no sign of a queue. */
+    private static final int DELAYED_SEGMENTS = 2;
 
     private final DelayPacer pacer = new DelayPacer();
     private final EpollTcpInfo info = new EpollTcpInfo();
@@ -49,33 +48,45 @@ private static final long UNSENT_BYTES_LIMIT = 256 << 10;
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        long byteCount = message instanceof FileRegion region ? region.count() : message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
+        long byteCount = message instanceof FileRegion region
+                ? region.count()
+                : message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
         if (byteCount >= MIN_PACED_BYTES && !sampling) {
             sampling = true;
             applyRate();
-            channel.eventLoop().schedule(this::takeSample, MIN_SAMPLE_NANOS, TimeUnit.NANOSECONDS);
+            scheduleSample();
         }
         pendingWriteCount++;
         context.write(message, promise.unvoid().addListener(written -> pendingWriteCount--));
     }
 
-    private void takeSample() {
+    private void scheduleSample() {
+        long startNanos = System.nanoTime();
+        channel.eventLoop()
+                .schedule(
+                        () -> takeSample(System.nanoTime() - startNanos), pacer.getSampleNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void takeSample(long elapsedNanos) {
         if (!channel.isActive()) {
             return;
         }
         long roundTripNanos = readRoundTripNanos();
-        pacer.updateRate(roundTripNanos, info.unacked() * info.sndMss());
+        pacer.updateRate(elapsedNanos, roundTripNanos, Math.max(0, info.unacked() - DELAYED_SEGMENTS) * info.sndMss());
         applyRate();
-        sampling = pendingWriteCount > 0 || info.unacked() > 0;
+        sampling = pendingWriteCount > 0 || info.unacked() > DELAYED_SEGMENTS;
         if (sampling) {
-            channel.eventLoop().schedule(this::takeSample, Math.clamp(roundTripNanos, MIN_SAMPLE_NANOS, MAX_SAMPLE_NANOS), TimeUnit.NANOSECONDS);
+            scheduleSample();
         }
     }
 
     private void applyRate() {
         if (pacer.getBytesPerSecond() != appliedRate && channel.isActive()) {
             appliedRate = pacer.getBytesPerSecond();
-            channel.config().setOption(MAX_PACING_RATE, appliedRate == DelayPacer.MAX_BYTES_PER_SECOND ? NO_LIMIT : (int) appliedRate);
+            channel.config()
+                    .setOption(
+                            MAX_PACING_RATE,
+                            appliedRate == DelayPacer.MAX_BYTES_PER_SECOND ? NO_LIMIT : (int) appliedRate);
         }
     }
 }

@@ -7,37 +7,62 @@ package com.dinvale.modelpool.core.transfer;
 public final class DelayPacer {
     public static final long MAX_BYTES_PER_SECOND = Integer.MAX_VALUE;
     private static final double INITIAL_BYTES_PER_SECOND = 32e6;
+    private static final long MIN_SAMPLE_NANOS = 2_000_000;
+    private static final long MAX_SAMPLE_NANOS = 100_000_000;
     private static final long MIN_TARGET_NANOS = 1_500_000;
     /** Delay from other traffic cannot push the rate below this many bytes per round trip. */
     private static final long MIN_WINDOW_BYTES = 16 << 10;
 
-    private static final double DECREASE_FACTOR = 0.93;
-    private static final double MIN_INCREASE = 0.005;
-    private static final double MAX_INCREASE = 0.2;
-    private static final int CAUTIOUS_SAMPLES = 40;
+    /** The rate goes below the delivery rate by enough to empty the queue in about this many samples. */
+    private static final double DRAIN_SAMPLES = 25;
+
+    private static final double MIN_DRAIN_SHARE = 0.05;
+    private static final double MAX_DRAIN_SHARE = 0.3;
+    /** One estimate of the delivery rate is noisy, so it counts as at least this share of the rate. */
+    private static final double MIN_DELIVERY_RATIO = 0.85;
+
+    private static final double MIN_INCREASE = 0.01;
+    private static final double MAX_INCREASE = 0.15;
+    private static final int CAUTIOUS_SAMPLES = 25;
 
     private long baseNanos = Long.MAX_VALUE;
+    private long previousInFlightBytes;
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     /** Samples since the last queue; a new connection starts at the fastest growth. */
     private int clearSamples = CAUTIOUS_SAMPLES + (int) (MAX_INCREASE / MIN_INCREASE);
 
-    /** Takes a sample while data is being sent, about once per round trip, and returns the rate in bytes per second. */
-    public long updateRate(long smoothedRoundTripNanos, long inFlightBytes) {
+    /** Takes a sample, {@code elapsedNanos} after the previous one, and returns the rate in bytes per second. */
+    public long updateRate(long elapsedNanos, long smoothedRoundTripNanos, long inFlightBytes) {
         recordRoundTrip(smoothedRoundTripNanos);
         long limitNanos = baseNanos + Math.max(MIN_TARGET_NANOS, baseNanos);
         // The smoothed round trip lags. The bytes in flight do not, so they show a queue first, and its end too.
         boolean windowFull = inFlightBytes > Math.max(MIN_WINDOW_BYTES, bytesPerSecond * limitNanos / 1e9);
-boolean queued = windowFull || (smoothedRoundTripNanos > 2 * limitNanos && inFlightBytes > 4 * MIN_WINDOW_BYTES);
+        // The kernel sends in bursts, so a full window counts only once the round trip has begun to rise as well.
+        boolean queued = (windowFull && smoothedRoundTripNanos > (baseNanos + limitNanos) / 2)
+                || (smoothedRoundTripNanos > 2 * limitNanos && inFlightBytes > 4 * MIN_WINDOW_BYTES);
         if (queued) {
             clearSamples = 0;
-            double deliveryRate = inFlightBytes * 1e9 / Math.max(1, smoothedRoundTripNanos);
-            bytesPerSecond = Math.min(bytesPerSecond, DECREASE_FACTOR * Math.max(bytesPerSecond / 2, deliveryRate));
+            double drainShare = Math.clamp(
+                    (smoothedRoundTripNanos - baseNanos) / (DRAIN_SAMPLES * getSampleNanos()),
+                    MIN_DRAIN_SHARE,
+                    MAX_DRAIN_SHARE);
+            // What was sent and did not add to the bytes in flight has been delivered.
+            double deliveryRate =
+                    bytesPerSecond - (inFlightBytes - previousInFlightBytes) * 1e9 / Math.max(1, elapsedNanos);
+            bytesPerSecond = Math.min(
+                    bytesPerSecond, (1 - drainShare) * Math.max(MIN_DELIVERY_RATIO * bytesPerSecond, deliveryRate));
         } else if (smoothedRoundTripNanos <= limitNanos || inFlightBytes <= MIN_WINDOW_BYTES) {
             // The rate stays near the one at which the queue formed, and grows faster once that is evidently too low.
             double increase = MIN_INCREASE * Math.max(1, ++clearSamples - CAUTIOUS_SAMPLES);
             bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * (1 + Math.min(MAX_INCREASE, increase)));
         }
+        previousInFlightBytes = inFlightBytes;
         return getBytesPerSecond();
+    }
+
+    /** Returns how long to wait for the next sample while data is being sent. */
+    public long getSampleNanos() {
+        return Math.clamp(baseNanos, MIN_SAMPLE_NANOS, MAX_SAMPLE_NANOS);
     }
 
     public long getBytesPerSecond() {
