@@ -1,0 +1,43 @@
+package com.dinvale.modelpool.cli.admin;
+
+import com.dinvale.modelpool.client.admin.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Shows and removes the registered gateways. */
+@Command(name = "gateways", description = "Show the registered gateways, or force the removal of a dead one.", subcommands = {GatewaysCommand.ListAll.class, GatewaysCommand.Remove.class})
+public final class GatewaysCommand extends AdminCommand {
+    @Override
+    protected void runCommand(AdminClient client) {
+        printGateways(this, client);
+    }
+
+    private static void printGateways(AdminCommand command, AdminClient client) {
+        command.printTable(client.getJson("/v1/gateways"), "gateways", "id", "link_address", "connected", "revision", "quota_suspended", "silent_ms");
+    }
+
+    @Command(name = "list", description = "Show the registered gateways.")
+    static final class ListAll extends AdminCommand {
+        @Override
+        protected void runCommand(AdminClient client) {
+            printGateways(this, client);
+        }
+    }
+
+    @Command(name = "remove", description = "Remove a dead gateway when too few are left to do so automatically.")
+    static final class Remove extends AdminCommand {
+        @Parameters(paramLabel = "ID")
+        String id = "";
+
+        @Option(names = "--force", description = "Confirm that its process has stopped. If it only is cut off, it may go on serving revoked digests.")
+        boolean force;
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            JsonNode result = client.sendRequest("DELETE", "/v1/gateways/" + encodeUriPart(id) + "?force=" + force, null).requireSuccess();
+            printResult(result, "Removed " + id + " in revision " + result.path("revision").asLong() + ".");
+        }
+    }
+}
