@@ -198,21 +198,21 @@ class AdminCommandsTest {
     }
 
     @Test
-void changesAreNotAcknowledgedWithoutGatewaysUntilTheirRemovalIsForced() {
-assertThat(cluster.runCommand("gateways").requireSuccess()).containsPattern("gateway-0 .* true");
-assertFailure(cluster.runCommand("gateways", "remove", "gateway-0", "--force"), 1, "stop it");
-fixture.killNodes(List.of("gateway-0"));
-try {
-assertFailure(cluster.runCommand("revoke", oldDigest), 1, "is committed", "modelpool gateways");
-cluster.runCommand("gateways", "remove", "gateway-0", "--force").requireSuccess();
-assertThat(cluster.runCommand("revoke", oldDigest).requireSuccess()).startsWith("No changes");
-} finally {
-cluster.restartNode("gateway-0", false);
-}
-}
+    void changesAreNotAcknowledgedWithoutGatewaysUntilTheirRemovalIsForced() {
+        assertThat(cluster.runCommand("gateways").requireSuccess()).containsPattern("gateway-0 .* true");
+        assertFailure(cluster.runCommand("gateways", "remove", "gateway-0", "--force"), 1, "stop it");
+        fixture.killNodes(List.of("gateway-0"));
+        try {
+            assertFailure(cluster.runCommand("revoke", oldDigest), 1, "is committed", "modelpool gateways");
+            cluster.runCommand("gateways", "remove", "gateway-0", "--force").requireSuccess();
+            assertThat(cluster.runCommand("revoke", oldDigest).requireSuccess()).startsWith("No changes");
+        } finally {
+            cluster.restartNode("gateway-0", false);
+        }
+    }
 
-@Test
-void namedTokensHaveRolesAndOnlyHashesAreStored() throws IOException {
+    @Test
+    void namedTokensHaveRolesAndOnlyHashesAreStored() throws IOException {
         Path file = directory.resolve("ada.token");
         cluster.runCommand("tokens", "create", "ada", "--role", "change", "-o", file.toString())
                 .requireSuccess();

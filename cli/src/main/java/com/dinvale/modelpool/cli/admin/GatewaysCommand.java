@@ -7,7 +7,10 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** Shows and removes the registered gateways. */
-@Command(name = "gateways", description = "Show the registered gateways, or force the removal of a dead one.", subcommands = {GatewaysCommand.ListAll.class, GatewaysCommand.Remove.class})
+@Command(
+        name = "gateways",
+        description = "Show the registered gateways, or force the removal of a dead one.",
+        subcommands = {GatewaysCommand.ListAll.class, GatewaysCommand.Remove.class})
 public final class GatewaysCommand extends AdminCommand {
     @Override
     protected void runCommand(AdminClient client) {
@@ -15,7 +18,15 @@ public final class GatewaysCommand extends AdminCommand {
     }
 
     private static void printGateways(AdminCommand command, AdminClient client) {
-        command.printTable(client.getJson("/v1/gateways"), "gateways", "id", "link_address", "connected", "revision", "quota_suspended", "silent_ms");
+        command.printTable(
+                client.getJson("/v1/gateways"),
+                "gateways",
+                "id",
+                "link_address",
+                "connected",
+                "revision",
+                "quota_suspended",
+                "silent_ms");
     }
 
     @Command(name = "list", description = "Show the registered gateways.")
@@ -31,13 +42,20 @@ public final class GatewaysCommand extends AdminCommand {
         @Parameters(paramLabel = "ID")
         String id = "";
 
-        @Option(names = "--force", description = "Confirm that its process has stopped. If it only is cut off, it may go on serving revoked digests.")
+        @Option(
+                names = "--force",
+                description =
+                        "Confirm that its process has stopped. If it only is cut off, it may go on serving revoked digests.")
         boolean force;
 
         @Override
         protected void runCommand(AdminClient client) {
-            JsonNode result = client.sendRequest("DELETE", "/v1/gateways/" + encodeUriPart(id) + "?force=" + force, null).requireSuccess();
-            printResult(result, "Removed " + id + " in revision " + result.path("revision").asLong() + ".");
+            JsonNode result = client.sendRequest(
+                            "DELETE", "/v1/gateways/" + encodeUriPart(id) + "?force=" + force, null)
+                    .requireSuccess();
+            printResult(
+                    result,
+                    "Removed " + id + " in revision " + result.path("revision").asLong() + ".");
         }
     }
 }
