@@ -33,19 +33,27 @@ class LocalClusterTest {
 
     @Test
     void clusterServesRestartsWithItsPoolAndStops() throws IOException {
-        runCommand("up", "--workers", "3", "--gateways", "1", "--controllers", "1").requireSuccess();
-        assertThat(runCommand("infer", "invoice-classifier", "--text", "hello").requireSuccess()).contains("sha256:");
+        runCommand("up", "--workers", "3", "--gateways", "1", "--controllers", "1")
+                .requireSuccess();
+        assertThat(runCommand("infer", "invoice-classifier", "--text", "hello").requireSuccess())
+                .contains("sha256:");
         runCommand("set", "quota", "invoice-classifier", "--rate", "77").requireSuccess();
         JsonNode models = readJson("get").path("models");
         assertThat(models).hasSize(62);
 
         ClusterManifest manifest = ClusterManifest.readFrom(getDirectory());
-        assertThat(manifest.nodes()).allSatisfy(node -> assertThat(ProcessStat.read(node.pid()).orElseThrow().processGroup()).isEqualTo(node.pid()));
+        assertThat(manifest.nodes())
+                .allSatisfy(node -> assertThat(
+                                ProcessStat.read(node.pid()).orElseThrow().processGroup())
+                        .isEqualTo(node.pid()));
         ClusterNode worker = manifest.selectNodes(NodeRole.WORKER).getFirst();
         Posix.sendSignal(-worker.pid(), Posix.SIGKILL);
         TestCluster.waitUntil("the worker to be reported dead", () -> countLiveWorkers() == 2);
         Directories.deleteDirectory(Path.of(worker.dataDir()));
-        Process restarted = new ProcessBuilder(worker.command()).redirectErrorStream(true).redirectOutput(parent.resolve("worker.log").toFile()).start();
+        Process restarted = new ProcessBuilder(worker.command())
+                .redirectErrorStream(true)
+                .redirectOutput(parent.resolve("worker.log").toFile())
+                .start();
         TestCluster.waitUntil("the worker to return", () -> countLiveWorkers() == 3);
 
         runCommand("down").requireSuccess();
@@ -60,18 +68,24 @@ class LocalClusterTest {
         }
         runCommand("up").requireSuccess();
         assertThat(readJson("get").path("models")).isEqualTo(models);
-        assertThat(runCommand("infer", "invoice-classifier", "--text", "again").requireSuccess()).contains("sha256:");
+        assertThat(runCommand("infer", "invoice-classifier", "--text", "again").requireSuccess())
+                .contains("sha256:");
     }
 
     @Test
     void namespacesAreReachableFromTheHostAndRemoved() {
         assumeTrue(NamespaceNetwork.isSupported(), "network namespaces need root");
-        runCommand("up", "--workers", "1", "--gateways", "1", "--controllers", "1", "--empty", "--namespaces").requireSuccess();
+        runCommand("up", "--workers", "1", "--gateways", "1", "--controllers", "1", "--empty", "--namespaces")
+                .requireSuccess();
         assertThat(readJson("get").path("models")).isEmpty();
         ClusterManifest manifest = ClusterManifest.readFrom(getDirectory());
-        assertThat(manifest.nodes()).allSatisfy(node -> assertThat(Path.of("/run/netns", node.namespace())).exists());
+        assertThat(manifest.nodes())
+                .allSatisfy(node ->
+                        assertThat(Path.of("/run/netns", node.namespace())).exists());
         runCommand("down").requireSuccess();
-        assertThat(manifest.nodes()).allSatisfy(node -> assertThat(Path.of("/run/netns", node.namespace())).doesNotExist());
+        assertThat(manifest.nodes())
+                .allSatisfy(node ->
+                        assertThat(Path.of("/run/netns", node.namespace())).doesNotExist());
     }
 
     @Test
@@ -89,7 +103,11 @@ class LocalClusterTest {
     }
 
     private long countLiveWorkers() {
-        return readJson("status").path("workers").valueStream().filter(worker -> worker.path("live").asBoolean()).count();
+        return readJson("status")
+                .path("workers")
+                .valueStream()
+                .filter(worker -> worker.path("live").asBoolean())
+                .count();
     }
 
     private JsonNode readJson(String command) {
@@ -101,6 +119,8 @@ class LocalClusterTest {
     }
 
     private CommandResult runCommand(String... arguments) {
-        return TestCluster.runModelpool(Stream.concat(Stream.of(arguments), Stream.of("--dir", getDirectory().toString())).toArray(String[]::new));
+        return TestCluster.runModelpool(Stream.concat(
+                        Stream.of(arguments), Stream.of("--dir", getDirectory().toString()))
+                .toArray(String[]::new));
     }
 }
