@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class NodeProcesses implements AutoCloseable {
 
     private final ProcessSpawner workerSpawner = new ProcessSpawner();
     private final Map<String, ClusterNode> nodesById = new LinkedHashMap<>();
+    private final Map<String, Long> startTicksById = new HashMap<>();
 
     /** Starts no node. */
     public NodeProcesses(List<ClusterNode> nodes) {
@@ -51,7 +53,9 @@ public final class NodeProcesses implements AutoCloseable {
         }
         Directories.createDirectory(Path.of(node.logFile()).resolveSibling(""));
         synchronized (this) {
-            nodesById.put(id, node.withPid(spawnNode(node)));
+            long pid = spawnNode(node);
+            nodesById.put(id, node.withPid(pid));
+            ProcessStat.read(pid).ifPresent(stat -> startTicksById.put(id, stat.startTicks()));
         }
     }
 
@@ -88,15 +92,13 @@ public final class NodeProcesses implements AutoCloseable {
         Polling.waitUntil(EXIT_TIMEOUT, () -> id + " to exit", () -> !isRunning(id));
     }
 
-    /** Checks the process's arguments too, because the id of a dead process may have been reused. */
-    public boolean isRunning(String id) {
-        ClusterNode node = getNode(id);
-        if (node.pid() == 0 || !ProcessStat.isAlive(node.pid())) {
-            return false;
-        }
-        // The arguments are empty while a process exits, and are the spawner's until it has called exec.
-        List<String> arguments = readArguments(node.pid());
-        return arguments.isEmpty() || arguments.contains(node.dataDir()) || ProcessSpawner.isSpawner(arguments);
+    /** Compares start times too, because the id of a dead process may have been reused. */
+    public synchronized boolean isRunning(String id) {
+        Long startTicks = startTicksById.get(id);
+        return startTicks != null
+                && ProcessStat.read(getNode(id).pid())
+                        .filter(stat -> stat.isAlive() && stat.startTicks() == startTicks)
+                        .isPresent();
     }
 
     /** Throws with the end of the node's log if its process has exited. */

@@ -41,10 +41,6 @@ final class ProcessSpawner implements AutoCloseable {
         }
     }
 
-    static boolean isSpawner(List<String> arguments) {
-        return arguments.contains(SCRIPT);
-    }
-
     synchronized long spawnProcess(List<String> command, String logFile) {
         try {
             requests.write(command.size() + "\0" + logFile + "\0" + String.join("\0", command) + "\0");

@@ -10,8 +10,9 @@ import java.util.Optional;
  * Fields of {@code /proc/PID/stat}.
  *
  * @param cpuTicks user and system time, in hundredths of a second
+ * @param startTicks when the process started, which tells it from a later one with the same id
  */
-public record ProcessStat(char state, long processGroup, long cpuTicks, int threadCount) {
+public record ProcessStat(char state, long processGroup, long cpuTicks, int threadCount, long startTicks) {
     /** Returns nothing if the process does not exist. */
     public static Optional<ProcessStat> read(long pid) {
         try {
@@ -21,14 +22,19 @@ public record ProcessStat(char state, long processGroup, long cpuTicks, int thre
                     fields[0].charAt(0),
                     Long.parseLong(fields[2]),
                     Long.parseLong(fields[11]) + Long.parseLong(fields[12]),
-                    Integer.parseInt(fields[17])));
+                    Integer.parseInt(fields[17]),
+                    Long.parseLong(fields[19])));
         } catch (IOException e) {
             return Optional.empty();
         }
     }
 
     /** Whether any thread of the process is left, so that it may still hold its ports. */
+    public boolean isAlive() {
+        return state != 'Z' || threadCount > 1;
+    }
+
     public static boolean isAlive(long pid) {
-        return read(pid).map(stat -> stat.state != 'Z' || stat.threadCount > 1).orElse(false);
+        return read(pid).map(stat -> stat.isAlive()).orElse(false);
     }
 }
