@@ -1,0 +1,116 @@
+package com.dinvale.modelpool.cli.plan;
+
+import com.dinvale.modelpool.core.capacity.ReserveGoal;
+import com.dinvale.modelpool.core.capacity.ReservePlan;
+import com.dinvale.modelpool.core.capacity.ReservePlanner;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code modelpool plan}. */
+@Command(name = "plan", description = "Compute the smallest reserve that holds a critical model's p99 through a failure.")
+public final class PlanCommand implements Callable<Integer> {
+    @Option(names = "--rate", required = true, paramLabel = "N", description = "Peak requests per second.")
+    double rate;
+
+    @Option(names = "--service-time", required = true, paramLabel = "DURATION", description = "Mean time in a slot.")
+    Duration serviceTime = Duration.ZERO;
+
+    @Option(
+            names = "--service-p99",
+            paramLabel = "DURATION",
+            description = "99th percentile of that time (default: the mean).")
+    @Nullable
+    Duration serviceP99;
+
+    @Option(names = "--p99", required = true, paramLabel = "DURATION", description = "Latency budget at the client.")
+    Duration budget = Duration.ZERO;
+
+    @Option(
+            names = "--failure-share",
+            paramLabel = "F",
+            description = "Share of the model's replicas that fail at once (default: ${DEFAULT-VALUE}).")
+    double failureShare = 0.1;
+
+    @Option(
+            names = "--slots-per-replica",
+            paramLabel = "N",
+            description = "Exclusive slots on each worker (default: ${DEFAULT-VALUE}).")
+    int slotsPerReplica = 1;
+
+    @Option(names = "--round-trip", paramLabel = "DURATION", description = "Network round trip (default: 1ms).")
+    Duration roundTrip = Duration.ofMillis(1);
+
+    @Option(
+            names = "--max-utilization",
+            paramLabel = "F",
+            description = "Limit on the busy share of the surviving slots (default: ${DEFAULT-VALUE}).")
+    double maxUtilization = 0.95;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        ReservePlan plan = ReservePlanner.planReserve(new ReserveGoal(
+                rate,
+                serviceTime.toNanos(),
+                (serviceP99 != null ? serviceP99 : serviceTime).toNanos(),
+                budget.toNanos(),
+                failureShare,
+                slotsPerReplica,
+                roundTrip.toNanos(),
+                maxUtilization));
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(json ? formatJson(plan) : formatText(plan));
+        out.flush();
+        return 0;
+    }
+
+    private static String formatJson(ReservePlan plan) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("slots", plan.slots())
+                .put("replicas", plan.replicas())
+                .put("busy_slots", plan.busySlots())
+                .put("surviving_slots", plan.survivingSlots())
+                .put("p99_ms", plan.p99Nanos() / 1e6)
+                .put("p99_after_failure_ms", plan.p99AfterFailureNanos() / 1e6)
+                .put("hedged_latency_ms", plan.hedgedLatencyNanos() / 1e6)
+                .toPrettyString();
+    }
+
+    private String formatText(ReservePlan plan) {
+        return String.format(
+                Locale.ROOT,
+                """
+                reserve: {slots: %d, replicas: %d}
+
+                                 slots  utilization  predicted p99
+                all replicas   %7d  %10.0f%%  %10.1f ms
+                after failure  %7d  %10.0f%%  %10.1f ms
+
+                A request that is running on a worker when it stops takes about %.0f ms%s.""",
+                plan.slots(),
+                plan.replicas(),
+                plan.slots(),
+                100 * plan.busySlots() / plan.slots(),
+                plan.p99Nanos() / 1e6,
+                plan.survivingSlots(),
+                100 * plan.busySlots() / plan.survivingSlots(),
+                plan.p99AfterFailureNanos() / 1e6,
+                plan.hedgedLatencyNanos() / 1e6,
+                plan.hedgedLatencyNanos() > budget.toNanos() ? ", which is over the budget whatever the reserve" : "");
+    }
+}

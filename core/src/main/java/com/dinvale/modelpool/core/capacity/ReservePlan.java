@@ -1,0 +1,19 @@
+package com.dinvale.modelpool.core.capacity;
+
+/**
+ * The smallest reserve that meets a {@link ReserveGoal}.
+ *
+ * @param busySlots the mean number of slots that the traffic occupies
+ * @param survivingSlots the slots that remain after the failure
+ * @param p99Nanos the predicted p99 without a failure
+ * @param p99AfterFailureNanos the predicted p99 until the lost replicas are replaced
+ * @param hedgedLatencyNanos the latency of a request that is running on a worker when it stops
+ */
+public record ReservePlan(
+        int slots,
+        int replicas,
+        double busySlots,
+        int survivingSlots,
+        long p99Nanos,
+        long p99AfterFailureNanos,
+        long hedgedLatencyNanos) {}

@@ -1,0 +1,45 @@
+package com.dinvale.modelpool.core.capacity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReservePlannerTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private static ReserveGoal createGoal(double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
+        return new ReserveGoal(
+                rate, 30 * MILLISECOND, 30 * MILLISECOND, budgetMillis * MILLISECOND, failureShare, slotsPerReplica, MILLISECOND, 1);
+    }
+
+    @Test
+    void waitProbabilityMatchesClosedForms() {
+        assertThat(ReservePlanner.computeWaitProbability(1, 0.7)).isCloseTo(0.7, within(1e-12));
+        assertThat(ReservePlanner.computeWaitProbability(2, 1)).isCloseTo(1.0 / 3, within(1e-12));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 180, 0.1, 1", "3000, 40, 0.25, 1", "300, 50, 0.1, 4", "0.5, 180, 0.1, 1", "100, 60, 0, 1"})
+    void planMeetsTheBudgetAndOneReplicaLessDoesNot(double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
+        ReserveGoal goal = createGoal(rate, budgetMillis, failureShare, slotsPerReplica);
+
+        ReservePlan plan = ReservePlanner.planReserve(goal);
+
+        assertThat(plan.p99AfterFailureNanos()).isBetween(plan.p99Nanos(), goal.budgetNanos());
+        assertThat(plan.slots() - plan.survivingSlots()).isGreaterThanOrEqualTo((int) (plan.slots() * failureShare));
+        assertThat(ReservePlanner.predictP99Nanos(goal, plan.survivingSlots() - slotsPerReplica)).isGreaterThan(goal.budgetNanos());
+    }
+
+    @Test
+    void impossibleGoalsNameTheValue() {
+        assertThatThrownBy(() -> createGoal(100, 31, 0.1, 1)).isInstanceOf(InvalidInputException.class).hasMessageContaining("p99 budget 31ms");
+        assertThatThrownBy(() -> createGoal(100, 180, 10, 1)).hasMessageContaining("failure share is 10.0");
+        assertThatThrownBy(() -> createGoal(Double.NaN, 180, 0.1, 1)).hasMessageContaining("rate is NaN");
+        assertThatThrownBy(() -> createGoal(1e12, 180, 0.1, 1)).hasMessageContaining("slots busy");
+    }
+}

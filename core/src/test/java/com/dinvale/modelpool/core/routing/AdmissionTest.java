@@ -1,0 +1,162 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.DIGEST;
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AdmissionTest {
+    private final VirtualPool pool = new VirtualPool(4, DispatchPolicy.DEFAULT, true, 1);
+    private final VirtualPool.Gateway gateway = pool.gateways.getFirst();
+
+    private void addReplicas(int count, long serviceMillis) {
+        for (int index = 0; index < count; index++) {
+            pool.addWorker(2).addReplica("model", 0, 0, () -> serviceMillis * MILLISECOND);
+        }
+        pool.clock.advanceBy(MILLISECOND);
+    }
+
+    @Test
+    void refusalsHaveDistinctReasonsAndExecuteNothing() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        pool.addModel("unloaded", Priority.CRITICAL, 180);
+        addReplicas(1, 20);
+
+        Request unknownModel = pool.sendRequest(0, "other");
+        Request unknownVersion = pool.sendRequest(0, "model", "1.0.0", Long.MAX_VALUE);
+        Request noReplica = pool.sendRequest(0, "unloaded");
+        gateway.tokenAvailable = false;
+        Request overQuota = pool.sendRequest(0, "model");
+        gateway.leased = false;
+        Request stale = pool.sendRequest(0, "model");
+        gateway.router.startDrain();
+        Request draining = pool.sendRequest(0, "model");
+
+        List<Request> requests = List.of(unknownModel, unknownVersion, noReplica, overQuota, stale, draining);
+        assertThat(requests)
+                .extracting(Request::getStatus)
+                .containsExactly("UNKNOWN_MODEL", "UNKNOWN_MODEL", "NO_CAPACITY", "QUOTA_EXCEEDED", "POLICY_STALE", "DRAINING");
+        assertThat(requireNonNull(unknownVersion.failure).message()).contains("'model'", "'1.0.0'");
+        assertThat(requireNonNull(overQuota.failure).message()).isEqualTo("QUOTA_EXCEEDED: model 'model' is over its quota of 100 requests/s");
+        assertThat(overQuota.failure.fallback()).isEqualTo("manual-review");
+        assertThat(overQuota.failure.retryAfterMillis()).isBetween(100, 200);
+        pool.clock.advanceBy(2 * SECOND);
+        assertThat(requests).allMatch(request -> request.replyCount == 1 && request.executionCount == 0);
+    }
+
+    @Test
+    void versionIsADigestInEitherLetterCase() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        addReplicas(1, 20);
+
+        Request request = pool.sendRequest(0, "model", DIGEST.toUpperCase(Locale.ROOT), Long.MAX_VALUE);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.digest).isEqualTo(DIGEST);
+    }
+
+    @Test
+    void requestWaitsForALoadThatFitsItsDeadlineAndIsReportedAtOnce() {
+        pool.addModel("model", Priority.STANDARD, 6000);
+        pool.clock.advanceBy(10 * MILLISECOND);
+
+        Request waiting = pool.sendRequest(0, "model");
+        Request hurried = pool.sendRequest(0, "model", "", 100 * MILLISECOND);
+        pool.clock.advanceBy(MILLISECOND);
+
+        assertThat(hurried.getStatus()).isEqualTo("MODEL_LOADING");
+        ModelDemand demand = gateway.reports.getFirst().getModels(0);
+        assertThat(List.of(demand.getOfferedCount(), demand.getWaitingCount(), demand.getLoadingRefusalCount())).containsExactly(2, 1, 1);
+        pool.clock.advanceBy(2 * SECOND);
+        assertThat(gateway.reports.getLast().getModels(0).getWaitingCount()).isEqualTo(1);
+        addReplicas(1, 20);
+        pool.clock.advanceBy(SECOND);
+        assertThat(waiting.getStatus()).isEqualTo("OK");
+    }
+
+    @Test
+    void requestThatWaitsInVainEndsInAFallback() {
+        pool.addModel("model", Priority.STANDARD, 6000);
+
+        Request request = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(6 * SECOND);
+
+        assertThat(request.getStatus()).isEqualTo("DEADLINE");
+        assertThat(request.releaseCount).isEqualTo(1);
+        assertThat(pool.sendRequest(0, "model").getStatus()).isEqualTo("MODEL_LOADING");
+    }
+
+    @Test
+    void burstThatFitsTheDeadlineIsAdmittedWhole() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        addReplicas(2, 20);
+
+        List<Request> burst = IntStream.range(0, 100).mapToObj(index -> pool.sendRequest(0, "model")).toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(burst).allMatch(Request::hasResult);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Load.class)
+    void sustainedOverloadFillsTheSlotsAndKeepsNoStandingQueue(Load load) {
+        pool.addModel("model", Priority.BULK, 2000);
+        addReplicas(load.replicaCount, 100);
+        double capacity = load.replicaCount * 20;
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", load.factor * capacity, 1, 0, 0, 0, 1, 2, 3);
+        pool.clock.advanceBy(14 * SECOND);
+
+        assertThat(traffic.getGoodput(1, 11)).isGreaterThan(0.93 * capacity);
+        assertThat(traffic.getGoodput(5, 11)).isGreaterThan(0.97 * capacity);
+        assertThat(traffic.selectRequests(5, 11))
+                .allMatch(request -> request.hasResult() || (request.getStatus().equals("NO_CAPACITY") && request.latencyNanos == 0 && request.executionCount == 0));
+        assertThat(traffic.selectRequests(5, 11).filter(Request::hasResult).mapToLong(request -> request.latencyNanos).average().orElseThrow())
+                .isLessThan((double) load.maxMeanLatencyMillis * MILLISECOND);
+
+        traffic.rate = 0.7 * capacity;
+        pool.clock.advanceBy(8 * SECOND);
+        assertThat(traffic.getSuccessRatio(16, 20)).isEqualTo(1);
+    }
+
+    enum Load {
+        SLIGHT(100, 1.05, 300),
+        HEAVY(100, 3, 300),
+        FEW_REPLICAS(4, 8, 500);
+
+        final int replicaCount;
+        final double factor;
+        final long maxMeanLatencyMillis;
+
+        Load(int replicaCount, double factor, long maxMeanLatencyMillis) {
+            this.replicaCount = replicaCount;
+            this.factor = factor;
+            this.maxMeanLatencyMillis = maxMeanLatencyMillis;
+        }
+    }
+
+    @Test
+    void serviceTimeAboveTheDeadlineIsMeasuredAgain() {
+        pool.addModel("model", Priority.STANDARD, 100);
+        long[] serviceNanos = {500 * MILLISECOND};
+        pool.addWorker(2).addReplica("model", 0, 0, () -> serviceNanos[0]);
+        pool.clock.advanceBy(MILLISECOND);
+        serviceNanos[0] = 10 * MILLISECOND;
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 20, 1, 0);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(2, 4)).isEqualTo(1);
+    }
+}

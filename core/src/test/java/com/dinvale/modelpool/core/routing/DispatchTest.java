@@ -1,0 +1,99 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.DispatchComparison.END_SECOND;
+import static com.dinvale.modelpool.core.routing.DispatchComparison.FAULT_SECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.capacity.ReserveGoal;
+import com.dinvale.modelpool.core.capacity.ReservePlan;
+import com.dinvale.modelpool.core.capacity.ReservePlanner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DispatchTest {
+    private final VirtualPool pool = new VirtualPool(4, DispatchPolicy.DEFAULT, true, 1);
+
+    @Test
+    void criticalTailStaysAtComputeTimeBesideBusySharedSlotsAndAFailure() {
+        DispatchComparison.Workload workload = new DispatchComparison.Workload();
+        workload.scale = 0.5;
+        workload.gatewayIndexes = new int[] {0, 0, 0, 1, 2, 3};
+
+        DispatchComparison.Run run = DispatchComparison.runWorkload(workload, DispatchPolicy.DEFAULT, 1);
+
+        assertThat(run.getCriticalP99(2, END_SECOND)).isLessThan(35);
+        assertThat(run.getCriticalP99(FAULT_SECOND - 0.1, FAULT_SECOND + 0.9)).isLessThan(70);
+        assertThat(run.critical().getFirst().getSuccessRatio(2, END_SECOND)).isEqualTo(1);
+        assertThat(run.bulk().getSuccessRatio(FAULT_SECOND + 2, END_SECOND)).isGreaterThan(0.95);
+        assertThat(run.getSmallSuccessRatio()).isGreaterThan(0.99);
+    }
+
+    @Test
+    void criticalOverflowUsesSharedSlots() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < 4; index++) {
+            pool.addWorker(8).addReplica("model", index % 2, 0, () -> 30 * MILLISECOND);
+        }
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(traffic.getLatencyMillis(0.99, 1, 4)).isLessThan(40);
+    }
+
+    @Test
+    void overloadedCriticalModelRefusesAndAnswersTheRestInTime() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < 30; index++) {
+            pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
+        }
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 2000, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(6 * SECOND);
+
+        assertThat(traffic.getGoodput(1, 5)).isGreaterThan(950);
+        assertThat(traffic.selectRequests(1, 5).filter(request -> request.getStatus().equals("DEADLINE")).count()).isLessThan(20);
+        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT)).isLessThan(4L * 6000);
+    }
+
+    @Test
+    void newDigestOfARolloutGetsTraffic() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        pool.changePolicy(policy -> policy.setModels(
+                0, policy.getModels(0).toBuilder().addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:b")).setActiveDigest("sha256:b")));
+        for (int index = 0; index < 40; index++) {
+            pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
+        }
+        VirtualPool.ModelProcess canary = pool.addWorker(2).addReplica("model", "sha256:b", 0, 0, () -> 30 * MILLISECOND);
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 200, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(canary.executionCount).isBetween(20, traffic.requests.size() / 10);
+    }
+
+    /** No slot is shared, so the reserve stands alone, as the plan assumes. */
+    @ParameterizedTest
+    @CsvSource({"3000, 180, 300", "3000, 40, 300", "3000, 45, 3000", "300, 60, 300", "300, 180, 300", "30, 100, 300"})
+    void plannedReserveHoldsItsBudget(double rate, long budgetMillis, long roundTripMicros) {
+        ReserveGoal goal = new ReserveGoal(rate, 30 * MILLISECOND, 30 * MILLISECOND, budgetMillis * MILLISECOND, 0.1, 1, roundTripMicros * 1000, 0.95);
+        ReservePlan plan = ReservePlanner.planReserve(goal);
+        pool.oneWayNanos = () -> roundTripMicros * 500;
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < plan.survivingSlots(); index++) {
+            pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
+        }
+        int endSecond = (int) (30_000 / rate);
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy((endSecond + 1) * SECOND);
+
+        System.out.println("PLAN " + plan + " " + traffic.getLatencyMillis(0.99, 1, endSecond) + " " + traffic.getSuccessRatio(1, endSecond) + " " + pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT));
+        assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
+    }
+}

@@ -1,0 +1,139 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
+import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+    private final VirtualPool pool = new VirtualPool(2, DispatchPolicy.DEFAULT, true, 1);
+    private final List<ModelProcess> processes = new ArrayList<>();
+
+    /** Returns after 5 s of traffic that keeps 45% of 40 exclusive slots busy. */
+    private VirtualTraffic startReceipts() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        IntStream.range(0, 40).forEach(index -> processes.add(pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND)));
+        pool.clock.advanceBy(MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0, 1);
+        pool.clock.advanceBy(5 * SECOND);
+        return traffic;
+    }
+
+    private int countEjected() {
+        return pool.gateways.getFirst().getSummary("model").ejectedReplicaCount();
+    }
+
+    @Test
+    void requestOnAPausedWorkerIsAnsweredWithinTwoServiceTimesAndDetection() {
+        VirtualTraffic traffic = startReceipts();
+
+        pool.workers.subList(0, 10).forEach(worker -> worker.setPaused(true));
+        pool.clock.advanceBy(8 * SECOND);
+
+        assertThat(traffic.getLatencyMillis(1, 4, 7)).isBetween(60.0, 70.0);
+        assertThat(pool.workers.subList(0, 10)).allMatch(worker -> worker.links.stream().allMatch(link -> link.closed));
+    }
+
+    @Test
+    void stoppedModelProcessIsEjectedUntilAProbePasses() {
+        VirtualTraffic traffic = startReceipts();
+
+        processes.subList(0, 10).forEach(process -> process.setPaused(true));
+        pool.clock.advanceBy(3 * SECOND);
+        assertThat(countEjected()).isBetween(1, 10);
+        processes.forEach(process -> process.setPaused(false));
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(countEjected()).isZero();
+        assertThat(traffic.getLatencyMillis(1, 4, 8.5)).isLessThan(100);
+        assertThat(traffic.selectRequests(4, 8.5)).allMatch(request -> request.replyCount == 1);
+    }
+
+    @Test
+    void attemptsOnAKilledWorkerAreRetriedAtOnce() {
+        VirtualTraffic traffic = startReceipts();
+
+        pool.workers.subList(0, 10).forEach(VirtualPool.Worker::kill);
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(traffic.getLatencyMillis(1, 4, 6)).isLessThan(65);
+        assertThat(pool.countAttempts("model", AttemptEvent.RETRIED)).isPositive();
+    }
+
+    @Test
+    void timeoutsEjectAtMostHalfOfTheReplicas() {
+        VirtualTraffic traffic = startReceipts();
+
+        pool.workers.forEach(worker -> worker.setPaused(true));
+        pool.clock.advanceBy(SECOND);
+        assertThat(countEjected()).isEqualTo(20);
+        pool.workers.forEach(worker -> worker.setPaused(false));
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(countEjected()).isZero();
+        assertThat(traffic.getSuccessRatio(6.3, 8)).isEqualTo(1);
+    }
+
+    @Test
+    void noisyNetworkCausesFewHedges() {
+        pool.oneWayNanos = () -> (long) (MILLISECOND * (1 + (pool.random.nextInt(10) == 0 ? 5 * pool.random.nextExponential() : 0)));
+
+        VirtualTraffic traffic = startReceipts();
+
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED)).isLessThan(traffic.requests.size() / 40);
+        assertThat(traffic.getSuccessRatio(0.1, 4.5)).isEqualTo(1);
+    }
+
+    @Test
+    void failingReplicasStayWithinTheRetryBudget() {
+        VirtualTraffic traffic = startReceipts();
+
+        processes.subList(0, 10).forEach(process -> process.status = Completed.Status.MODEL_FAILED);
+        pool.clock.advanceBy(3 * SECOND);
+        assertThat(traffic.getSuccessRatio(5.5, 7.5)).isGreaterThan(0.98);
+        processes.forEach(process -> process.status = Completed.Status.MODEL_FAILED);
+        pool.clock.advanceBy(5 * SECOND);
+
+        List<Request> requests = traffic.selectRequests(9, 12).toList();
+        assertThat(requests).noneMatch(Request::hasResult);
+        assertThat(requests.stream().mapToInt(request -> request.executionCount).sum())
+                .isLessThan((int) (requests.size() * (1 + RetryBudget.RATIO)) + 2 * (RetryBudget.MIN_CAPACITY + 3 * RetryBudget.MIN_PER_SECOND));
+    }
+
+    @Test
+    void timeoutThatFiresLateIsExtendedSoThatUnreadRepliesCount() {
+        long[] pauseNanos = {0};
+        Scheduler pausable = new Scheduler() {
+            @Override
+            public long getNanos() {
+                return pool.clock.getNanos() + pauseNanos[0];
+            }
+
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                return pool.clock.schedule(delayNanos, task);
+            }
+        };
+        RoutingContext<Request> context = new RoutingContext<>(pausable, pool.random, pool.gateways.getFirst(), RoutingOptions.createDefault("gateway-0"));
+        List<String> fired = new ArrayList<>();
+        Scheduler.Timer answered = context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("answered"));
+        context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("unanswered"));
+
+        pauseNanos[0] = 200 * MILLISECOND;
+        pool.clock.advanceBy(10 * MILLISECOND);
+        answered.cancel();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(fired).containsExactly("unanswered");
+    }
+}
