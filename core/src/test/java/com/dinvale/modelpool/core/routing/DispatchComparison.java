@@ -20,6 +20,9 @@ public final class DispatchComparison {
     static final int FAULT_SECOND = 6;
     static final int END_SECOND = 12;
 
+/** After the fault: (720 live slots - 120 exclusive - 30 for the small models) / 0.1 s. */
+static final double BULK_BOUND = 5700;
+
     /** The month-end pool; a case changes some of its fields. */
     static final class Workload {
         double scale = 1;
@@ -108,7 +111,7 @@ public final class DispatchComparison {
                     workload.gatewayIndexes));
         }
         VirtualTraffic bulk =
-                new VirtualTraffic(pool, "bulk", 5500 * workload.scale, workload.burstSize, workload.gatewayIndexes);
+                new VirtualTraffic(pool, "bulk", 6000 * workload.scale, workload.burstSize, workload.gatewayIndexes);
         List<VirtualTraffic> small = IntStream.range(0, smallCount)
                 .mapToObj(index -> new VirtualTraffic(
                         pool,
@@ -127,7 +130,7 @@ public final class DispatchComparison {
                 (long) (meanMillis * MILLISECOND * Math.exp(sigma * pool.random.nextGaussian() - sigma * sigma / 2));
     }
 
-    /** The arguments are the seed, then optionally the one dispatch policy to run. */
+    /** The arguments are the seed, then optionally the one dispatch policy to run, and a pattern for the cases. */
     @SuppressWarnings("SystemOut")
     public static void main(String[] arguments) {
         long seed = arguments.length > 0 ? Long.parseLong(arguments[0]) : 1;
@@ -148,14 +151,14 @@ public final class DispatchComparison {
                 new Case("scale 0.1", workload -> workload.scale = 0.1),
                 new Case("no hedging", workload -> workload.hedging = false));
         System.out.println(
-                "| Case | Round trip ms | Policy | p99 ms before / first second / after | In time | Attempts | Hedges | Bulk/s | Bulk p99 ms | Small |");
+                "| Case | Round trip ms | Policy | p99 ms before / first second / after | In time | Attempts | Hedges | Bulk goodput of bound | Bulk p99 ms | Small |");
         System.out.println("|---|---|---|---|---|---|---|---|---|---|");
         List<java.util.function.Supplier<String>> rows = new ArrayList<>();
         for (Case current : cases) {
             for (double roundTripMillis : new double[] {0.3, 3}) {
                 Stream.of(DispatchPolicy.values())
                         .filter(dispatch -> arguments.length < 2 || arguments[1].equals(dispatch.toString()))
-                        .forEach(dispatch -> rows.add(() -> formatRow(current, roundTripMillis, dispatch, seed)));
+                        .filter(dispatch -> arguments.length < 3 || current.name.matches(arguments[2])).forEach(dispatch -> rows.add(() -> formatRow(current, roundTripMillis, dispatch, seed)));
             }
         }
         rows.parallelStream().map(java.util.function.Supplier::get).forEachOrdered(System.out::println);
@@ -172,7 +175,7 @@ public final class DispatchComparison {
                 .mapToLong(request -> request.latencyNanos)
                 .sorted()
                 .toArray();
-        return "| %s | %.1f | %s | %.1f / %.1f / %.1f | %.3f%% | %.2f | %.3f | %.0f | %d | %.2f%% |"
+        return "| %s | %.1f | %s | %.1f / %.1f / %.1f | %.3f%% | %.2f | %.3f | %.1f%% | %d | %.2f%% |"
                 .formatted(
                         current.name,
                         roundTripMillis,
@@ -183,7 +186,7 @@ public final class DispatchComparison {
                         100 * run.critical.getFirst().getSuccessRatio(2, END_SECOND),
                         run.getAttemptsPerRequest(AttemptEvent.SENT),
                         run.getAttemptsPerRequest(AttemptEvent.HEDGED),
-                        run.bulk.getGoodput(FAULT_SECOND + 2, END_SECOND),
+                        100 * run.bulk.getGoodput(FAULT_SECOND + 2, END_SECOND) / (BULK_BOUND * workload.scale),
                         bulkNanos[bulkNanos.length * 99 / 100] / MILLISECOND,
                         100 * run.getSmallSuccessRatio());
     }

@@ -29,7 +29,7 @@ class DispatchTest {
         assertThat(run.getCriticalP99(2, END_SECOND)).isLessThan(35);
         assertThat(run.getCriticalP99(FAULT_SECOND - 0.1, FAULT_SECOND + 0.9)).isLessThan(70);
         assertThat(run.critical().getFirst().getSuccessRatio(2, END_SECOND)).isEqualTo(1);
-        assertThat(run.bulk().getSuccessRatio(FAULT_SECOND + 2, END_SECOND)).isGreaterThan(0.95);
+        assertThat(run.bulk().getGoodput(FAULT_SECOND + 2, END_SECOND)).isGreaterThan(0.97 * DispatchComparison.BULK_BOUND * workload.scale);
         assertThat(run.getSmallSuccessRatio()).isGreaterThan(0.99);
     }
 
