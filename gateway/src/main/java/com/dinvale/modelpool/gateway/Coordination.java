@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 
 /** What a gateway learns from the leader and from other gateways. Confined to the gateway's event loop. */
 public interface Coordination {
@@ -20,14 +21,6 @@ public interface Coordination {
 
     /** Hands this gateway's quota shares to the others, because it admits nothing more. */
     void startDrain();
-
-    /** The result of {@link #acquireToken}. */
-    interface TokenCallback {
-        void onTokenGranted();
-
-        /** {@code retryAfterNanos} estimates when a token will be available, without jitter. */
-        void onTokenDenied(long retryAfterNanos);
-    }
 
     /** Receives changes. A policy counts as applied when {@link #onPolicy} returns. */
     interface Listener {

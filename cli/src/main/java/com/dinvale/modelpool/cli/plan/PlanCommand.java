@@ -15,7 +15,9 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code modelpool plan}. */
-@Command(name = "plan", description = "Compute the smallest reserve that holds a critical model's p99 through a failure.")
+@Command(
+        name = "plan",
+        description = "Compute the smallest reserve that holds a critical model's p99 through a failure.")
 public final class PlanCommand implements Callable<Integer> {
     @Option(names = "--rate", required = true, paramLabel = "N", description = "Peak requests per second.")
     double rate;

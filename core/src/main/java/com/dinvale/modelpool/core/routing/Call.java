@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The states are: awaiting a token, admitted, finished. Only a call that awaits its token can end in an overload,
  * and only an admitted one is dispatched. Every path to finished goes through {@link #finishCall}.
  */
-public final class Call<P> {
+public final class Call<P> implements TokenCallback {
     /** Attempts that a worker may have executed; refused ones do not count. */
     static final int MAX_EXECUTIONS = 6;
 
@@ -70,6 +71,7 @@ public final class Call<P> {
         }
     }
 
+    @Override
     public void onTokenGranted() {
         if (state != State.AWAITING_TOKEN) {
             return;
@@ -89,7 +91,7 @@ public final class Call<P> {
         admissionTarget = null;
     }
 
-    /** {@code retryAfterNanos} estimates when a token will be available. */
+    @Override
     public void onTokenDenied(long retryAfterNanos) {
         if (state == State.AWAITING_TOKEN) {
             failCall(route.createQuotaRefusal(retryAfterNanos));

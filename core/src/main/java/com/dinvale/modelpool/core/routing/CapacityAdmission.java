@@ -72,7 +72,8 @@ final class CapacityAdmission<P> {
     /** Whether {@code target} queues no more than keeps the replica's slots busy between dispatches. */
     boolean isShallow(Target<P> target) {
         int depth = Math.max(
-                (target.replica().getSlotCount() + 1) / 2, MIN_QUEUE_POSITIONS / Math.max(1, route.getRoutableCount()));
+                (target.replica().getSlotCount() + 1) / 2 + 1,
+                MIN_QUEUE_POSITIONS / Math.max(1, route.getRoutableCount()));
         return target.queuePosition() <= depth;
     }
 

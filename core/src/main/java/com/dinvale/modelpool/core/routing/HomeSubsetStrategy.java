@@ -148,7 +148,12 @@ final class HomeSubsetStrategy<P> implements DispatchStrategy<P> {
             waitNanos = Math.max(1, waitNanos >= -roundTripNanos ? waitNanos : -waitNanos - roundTripNanos);
         }
         waitNanos = Math.max(0, waitNanos);
-        return createTarget(slot, waitNanos, waitNanos + roundTripNanos + route.serviceTime.getMeanNanos() / 16);
+        // Once every slot has a queue, searching for a shorter one would only multiply the attempts.
+        long serviceNanos = route.serviceTime.getMeanNanos();
+        return createTarget(
+                slot,
+                waitNanos,
+                waitNanos + roundTripNanos + (waitNanos > serviceNanos ? serviceNanos : serviceNanos / 16));
     }
 
     private Target<P> createTarget(Slot slot, long waitNanos, long maxWaitNanos) {
@@ -169,6 +174,7 @@ final class HomeSubsetStrategy<P> implements DispatchStrategy<P> {
 
     @Override
     public void onAttemptAccepted(Attempt<P> attempt, long waitNanos) {
+
         Slot slot = findSlot(attempt);
         if (slot != null && slot.attemptCount == 1 && waitNanos != attempt.target.waitNanos()) {
             detachSlot(slot);

@@ -206,7 +206,7 @@ public final class WorkerConnection<P> {
                                 .setDigest(target.replica().digest)
                                 .setDeadlineNanos(startByNanos + clockOffsetNanos)
                                 .setMode(target.mode())
-                                .setMaxWaitNanos(target.maxWaitNanos()))
+                                .setMaxWaitNanos(Math.min(target.maxWaitNanos(), startByNanos - nowNanos)))
                         .build(),
                 inputs);
         return attempt;

@@ -14,7 +14,14 @@ class ReservePlannerTest {
 
     private static ReserveGoal createGoal(double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
         return new ReserveGoal(
-                rate, 30 * MILLISECOND, 30 * MILLISECOND, budgetMillis * MILLISECOND, failureShare, slotsPerReplica, MILLISECOND, 1);
+                rate,
+                30 * MILLISECOND,
+                30 * MILLISECOND,
+                budgetMillis * MILLISECOND,
+                failureShare,
+                slotsPerReplica,
+                MILLISECOND,
+                1);
     }
 
     @Test
@@ -25,19 +32,23 @@ class ReservePlannerTest {
 
     @ParameterizedTest
     @CsvSource({"3000, 180, 0.1, 1", "3000, 40, 0.25, 1", "300, 50, 0.1, 4", "0.5, 180, 0.1, 1", "100, 60, 0, 1"})
-    void planMeetsTheBudgetAndOneReplicaLessDoesNot(double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
+    void planMeetsTheBudgetAndOneReplicaLessDoesNot(
+            double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
         ReserveGoal goal = createGoal(rate, budgetMillis, failureShare, slotsPerReplica);
 
         ReservePlan plan = ReservePlanner.planReserve(goal);
 
         assertThat(plan.p99AfterFailureNanos()).isBetween(plan.p99Nanos(), goal.budgetNanos());
         assertThat(plan.slots() - plan.survivingSlots()).isGreaterThanOrEqualTo((int) (plan.slots() * failureShare));
-        assertThat(ReservePlanner.predictP99Nanos(goal, plan.survivingSlots() - slotsPerReplica)).isGreaterThan(goal.budgetNanos());
+        assertThat(ReservePlanner.predictP99Nanos(goal, plan.survivingSlots() - slotsPerReplica))
+                .isGreaterThan(goal.budgetNanos());
     }
 
     @Test
     void impossibleGoalsNameTheValue() {
-        assertThatThrownBy(() -> createGoal(100, 31, 0.1, 1)).isInstanceOf(InvalidInputException.class).hasMessageContaining("p99 budget 31ms");
+        assertThatThrownBy(() -> createGoal(100, 31, 0.1, 1))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("p99 budget 31ms");
         assertThatThrownBy(() -> createGoal(100, 180, 10, 1)).hasMessageContaining("failure share is 10.0");
         assertThatThrownBy(() -> createGoal(Double.NaN, 180, 0.1, 1)).hasMessageContaining("rate is NaN");
         assertThatThrownBy(() -> createGoal(1e12, 180, 0.1, 1)).hasMessageContaining("slots busy");

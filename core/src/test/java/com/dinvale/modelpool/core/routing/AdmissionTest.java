@@ -46,9 +46,11 @@ class AdmissionTest {
         List<Request> requests = List.of(unknownModel, unknownVersion, noReplica, overQuota, stale, draining);
         assertThat(requests)
                 .extracting(Request::getStatus)
-                .containsExactly("UNKNOWN_MODEL", "UNKNOWN_MODEL", "NO_CAPACITY", "QUOTA_EXCEEDED", "POLICY_STALE", "DRAINING");
+                .containsExactly(
+                        "UNKNOWN_MODEL", "UNKNOWN_MODEL", "NO_CAPACITY", "QUOTA_EXCEEDED", "POLICY_STALE", "DRAINING");
         assertThat(requireNonNull(unknownVersion.failure).message()).contains("'model'", "'1.0.0'");
-        assertThat(requireNonNull(overQuota.failure).message()).isEqualTo("QUOTA_EXCEEDED: model 'model' is over its quota of 100 requests/s");
+        assertThat(requireNonNull(overQuota.failure).message())
+                .isEqualTo("QUOTA_EXCEEDED: model 'model' is over its quota of 100 requests/s");
         assertThat(overQuota.failure.fallback()).isEqualTo("manual-review");
         assertThat(overQuota.failure.retryAfterMillis()).isBetween(100, 200);
         pool.clock.advanceBy(2 * SECOND);
@@ -77,7 +79,8 @@ class AdmissionTest {
 
         assertThat(hurried.getStatus()).isEqualTo("MODEL_LOADING");
         ModelDemand demand = gateway.reports.getFirst().getModels(0);
-        assertThat(List.of(demand.getOfferedCount(), demand.getWaitingCount(), demand.getLoadingRefusalCount())).containsExactly(2, 1, 1);
+        assertThat(List.of(demand.getOfferedCount(), demand.getWaitingCount(), demand.getLoadingRefusalCount()))
+                .containsExactly(2, 1, 1);
         pool.clock.advanceBy(2 * SECOND);
         assertThat(gateway.reports.getLast().getModels(0).getWaitingCount()).isEqualTo(1);
         addReplicas(1, 20);
@@ -102,7 +105,9 @@ class AdmissionTest {
         pool.addModel("model", Priority.STANDARD, 1000);
         addReplicas(2, 20);
 
-        List<Request> burst = IntStream.range(0, 100).mapToObj(index -> pool.sendRequest(0, "model")).toList();
+        List<Request> burst = IntStream.range(0, 100)
+                .mapToObj(index -> pool.sendRequest(0, "model"))
+                .toList();
         pool.clock.advanceBy(SECOND);
 
         assertThat(burst).allMatch(Request::hasResult);
@@ -118,11 +123,17 @@ class AdmissionTest {
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", load.factor * capacity, 1, 0, 0, 0, 1, 2, 3);
         pool.clock.advanceBy(14 * SECOND);
 
-        assertThat(traffic.getGoodput(1, 11)).isGreaterThan(0.93 * capacity);
-        assertThat(traffic.getGoodput(5, 11)).isGreaterThan(0.97 * capacity);
+        assertThat(traffic.getGoodput(1, 11)).isGreaterThan(0.97 * capacity);
         assertThat(traffic.selectRequests(5, 11))
-                .allMatch(request -> request.hasResult() || (request.getStatus().equals("NO_CAPACITY") && request.latencyNanos == 0 && request.executionCount == 0));
-        assertThat(traffic.selectRequests(5, 11).filter(Request::hasResult).mapToLong(request -> request.latencyNanos).average().orElseThrow())
+                .allMatch(request -> request.hasResult()
+                        || (request.getStatus().equals("NO_CAPACITY")
+                                && request.latencyNanos == 0
+                                && request.executionCount == 0));
+        assertThat(traffic.selectRequests(5, 11)
+                        .filter(Request::hasResult)
+                        .mapToLong(request -> request.latencyNanos)
+                        .average()
+                        .orElseThrow())
                 .isLessThan((double) load.maxMeanLatencyMillis * MILLISECOND);
 
         traffic.rate = 0.7 * capacity;

@@ -20,8 +20,8 @@ public final class DispatchComparison {
     static final int FAULT_SECOND = 6;
     static final int END_SECOND = 12;
 
-/** After the fault: (720 live slots - 120 exclusive - 30 for the small models) / 0.1 s. */
-static final double BULK_BOUND = 5700;
+    /** After the fault: (720 live slots - 120 exclusive - 30 for the small models) / 0.1 s. */
+    static final double BULK_BOUND = 5700;
 
     /** The month-end pool; a case changes some of its fields. */
     static final class Workload {
@@ -158,7 +158,8 @@ static final double BULK_BOUND = 5700;
             for (double roundTripMillis : new double[] {0.3, 3}) {
                 Stream.of(DispatchPolicy.values())
                         .filter(dispatch -> arguments.length < 2 || arguments[1].equals(dispatch.toString()))
-                        .filter(dispatch -> arguments.length < 3 || current.name.matches(arguments[2])).forEach(dispatch -> rows.add(() -> formatRow(current, roundTripMillis, dispatch, seed)));
+                        .filter(dispatch -> arguments.length < 3 || current.name.matches(arguments[2]))
+                        .forEach(dispatch -> rows.add(() -> formatRow(current, roundTripMillis, dispatch, seed)));
             }
         }
         rows.parallelStream().map(java.util.function.Supplier::get).forEachOrdered(System.out::println);

@@ -29,7 +29,8 @@ class DispatchTest {
         assertThat(run.getCriticalP99(2, END_SECOND)).isLessThan(35);
         assertThat(run.getCriticalP99(FAULT_SECOND - 0.1, FAULT_SECOND + 0.9)).isLessThan(70);
         assertThat(run.critical().getFirst().getSuccessRatio(2, END_SECOND)).isEqualTo(1);
-        assertThat(run.bulk().getGoodput(FAULT_SECOND + 2, END_SECOND)).isGreaterThan(0.97 * DispatchComparison.BULK_BOUND * workload.scale);
+        assertThat(run.bulk().getGoodput(FAULT_SECOND + 2, END_SECOND))
+                .isGreaterThan(0.97 * DispatchComparison.BULK_BOUND * workload.scale);
         assertThat(run.getSmallSuccessRatio()).isGreaterThan(0.99);
     }
 
@@ -57,19 +58,27 @@ class DispatchTest {
         pool.clock.advanceBy(6 * SECOND);
 
         assertThat(traffic.getGoodput(1, 5)).isGreaterThan(950);
-        assertThat(traffic.selectRequests(1, 5).filter(request -> request.getStatus().equals("DEADLINE")).count()).isLessThan(20);
-        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT)).isLessThan(4L * 6000);
+        assertThat(traffic.selectRequests(1, 5)
+                        .filter(request -> request.getStatus().equals("DEADLINE"))
+                        .count())
+                .isLessThan(20);
+        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT))
+                .isLessThan(4L * 6000);
     }
 
     @Test
     void newDigestOfARolloutGetsTraffic() {
         pool.addModel("model", Priority.CRITICAL, 180);
         pool.changePolicy(policy -> policy.setModels(
-                0, policy.getModels(0).toBuilder().addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:b")).setActiveDigest("sha256:b")));
+                0,
+                policy.getModels(0).toBuilder()
+                        .addApproved(ApprovedArtifact.newBuilder().setDigest("sha256:b"))
+                        .setActiveDigest("sha256:b")));
         for (int index = 0; index < 40; index++) {
             pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
         }
-        VirtualPool.ModelProcess canary = pool.addWorker(2).addReplica("model", "sha256:b", 0, 0, () -> 30 * MILLISECOND);
+        VirtualPool.ModelProcess canary =
+                pool.addWorker(2).addReplica("model", "sha256:b", 0, 0, () -> 30 * MILLISECOND);
 
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 200, 1, 0, 1, 2, 3);
         pool.clock.advanceBy(5 * SECOND);
@@ -81,7 +90,15 @@ class DispatchTest {
     @ParameterizedTest
     @CsvSource({"3000, 180, 300", "3000, 40, 300", "3000, 45, 3000", "300, 60, 300", "300, 180, 300", "30, 100, 300"})
     void plannedReserveHoldsItsBudget(double rate, long budgetMillis, long roundTripMicros) {
-        ReserveGoal goal = new ReserveGoal(rate, 30 * MILLISECOND, 30 * MILLISECOND, budgetMillis * MILLISECOND, 0.1, 1, roundTripMicros * 1000, 0.95);
+        ReserveGoal goal = new ReserveGoal(
+                rate,
+                30 * MILLISECOND,
+                30 * MILLISECOND,
+                budgetMillis * MILLISECOND,
+                0.1,
+                1,
+                roundTripMicros * 1000,
+                0.95);
         ReservePlan plan = ReservePlanner.planReserve(goal);
         pool.oneWayNanos = () -> roundTripMicros * 500;
         pool.addModel("model", Priority.CRITICAL, 180);
@@ -93,7 +110,6 @@ class DispatchTest {
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
         pool.clock.advanceBy((endSecond + 1) * SECOND);
 
-        System.out.println("PLAN " + plan + " " + traffic.getLatencyMillis(0.99, 1, endSecond) + " " + traffic.getSuccessRatio(1, endSecond) + " " + pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT));
         assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
     }
 }

@@ -22,7 +22,8 @@ class HedgingTest {
     /** Returns after 5 s of traffic that keeps 45% of 40 exclusive slots busy. */
     private VirtualTraffic startReceipts() {
         pool.addModel("model", Priority.CRITICAL, 180);
-        IntStream.range(0, 40).forEach(index -> processes.add(pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND)));
+        IntStream.range(0, 40)
+                .forEach(index -> processes.add(pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND)));
         pool.clock.advanceBy(MILLISECOND);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0, 1);
         pool.clock.advanceBy(5 * SECOND);
@@ -41,7 +42,8 @@ class HedgingTest {
         pool.clock.advanceBy(8 * SECOND);
 
         assertThat(traffic.getLatencyMillis(1, 4, 7)).isBetween(60.0, 70.0);
-        assertThat(pool.workers.subList(0, 10)).allMatch(worker -> worker.links.stream().allMatch(link -> link.closed));
+        assertThat(pool.workers.subList(0, 10))
+                .allMatch(worker -> worker.links.stream().allMatch(link -> link.closed));
     }
 
     @Test
@@ -86,7 +88,8 @@ class HedgingTest {
 
     @Test
     void noisyNetworkCausesFewHedges() {
-        pool.oneWayNanos = () -> (long) (MILLISECOND * (1 + (pool.random.nextInt(10) == 0 ? 5 * pool.random.nextExponential() : 0)));
+        pool.oneWayNanos = () ->
+                (long) (MILLISECOND * (1 + (pool.random.nextInt(10) == 0 ? 5 * pool.random.nextExponential() : 0)));
 
         VirtualTraffic traffic = startReceipts();
 
@@ -107,7 +110,8 @@ class HedgingTest {
         List<Request> requests = traffic.selectRequests(9, 12).toList();
         assertThat(requests).noneMatch(Request::hasResult);
         assertThat(requests.stream().mapToInt(request -> request.executionCount).sum())
-                .isLessThan((int) (requests.size() * (1 + RetryBudget.RATIO)) + 2 * (RetryBudget.MIN_CAPACITY + 3 * RetryBudget.MIN_PER_SECOND));
+                .isLessThan((int) (requests.size() * (1 + RetryBudget.RATIO))
+                        + 2 * (RetryBudget.MIN_CAPACITY + 3 * RetryBudget.MIN_PER_SECOND));
     }
 
     @Test
@@ -124,7 +128,8 @@ class HedgingTest {
                 return pool.clock.schedule(delayNanos, task);
             }
         };
-        RoutingContext<Request> context = new RoutingContext<>(pausable, pool.random, pool.gateways.getFirst(), RoutingOptions.createDefault("gateway-0"));
+        RoutingContext<Request> context = new RoutingContext<>(
+                pausable, pool.random, pool.gateways.getFirst(), RoutingOptions.createDefault("gateway-0"));
         List<String> fired = new ArrayList<>();
         Scheduler.Timer answered = context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("answered"));
         context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("unanswered"));

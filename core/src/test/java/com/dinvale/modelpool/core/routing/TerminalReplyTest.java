@@ -33,11 +33,15 @@ class TerminalReplyTest {
 
     private void approveNewDigest() {
         pool.changePolicy(policy -> policy.setModels(
-                0, policy.getModels(0).toBuilder().addApproved(ApprovedArtifact.newBuilder().setDigest(NEW_DIGEST)).setActiveDigest(NEW_DIGEST)));
+                0,
+                policy.getModels(0).toBuilder()
+                        .addApproved(ApprovedArtifact.newBuilder().setDigest(NEW_DIGEST))
+                        .setActiveDigest(NEW_DIGEST)));
     }
 
     private void revokeOldDigest() {
-        pool.changePolicy(policy -> policy.setModels(0, policy.getModels(0).toBuilder().removeApproved(0)));
+        pool.changePolicy(
+                policy -> policy.setModels(0, policy.getModels(0).toBuilder().removeApproved(0)));
     }
 
     @Test
@@ -45,7 +49,9 @@ class TerminalReplyTest {
         ModelProcess process = startModel(20);
         process.setPaused(true);
 
-        List<Request> requests = IntStream.range(0, 3).mapToObj(index -> pool.sendRequest(0, "model", "", 100 * MILLISECOND)).toList();
+        List<Request> requests = IntStream.range(0, 3)
+                .mapToObj(index -> pool.sendRequest(0, "model", "", 100 * MILLISECOND))
+                .toList();
         pool.clock.advanceBy(100 * MILLISECOND);
 
         assertThat(requests).extracting(Request::getStatus).containsOnly("DEADLINE");
@@ -78,7 +84,8 @@ class TerminalReplyTest {
         requireNonNull(cancelled.call).cancel();
         pool.clock.advanceBy(2 * SECOND);
 
-        assertThat(List.of(cancelled.replyCount, cancelled.executionCount, cancelled.releaseCount)).containsExactly(0, 0, 1);
+        assertThat(List.of(cancelled.replyCount, cancelled.executionCount, cancelled.releaseCount))
+                .containsExactly(0, 0, 1);
         assertThat(pool.gateways.getFirst().router.getActiveCallCount()).isZero();
     }
 
@@ -186,7 +193,8 @@ class TerminalReplyTest {
         switch (faulty.random.nextInt(4)) {
             case 0 -> worker.setPaused(faulty.random.nextBoolean());
             case 1 -> process.setPaused(faulty.random.nextBoolean());
-            case 2 -> process.status = faulty.random.nextBoolean() ? Completed.Status.OK : Completed.Status.MODEL_FAILED;
+            case 2 ->
+                process.status = faulty.random.nextBoolean() ? Completed.Status.OK : Completed.Status.MODEL_FAILED;
             default -> faulty.changePolicy(policy -> policy);
         }
         if (step == 20) {
@@ -196,7 +204,8 @@ class TerminalReplyTest {
 
     private static void checkReplies(VirtualTraffic traffic, long deadlineNanos) {
         assertThat(traffic.requests).anyMatch(Request::hasResult).allSatisfy(request -> {
-            boolean refused = request.failure != null && request.failure.reason().getOutcome() == Outcome.OVERLOAD;
+            boolean refused =
+                    request.failure != null && request.failure.reason().getOutcome() == Outcome.OVERLOAD;
             assertThat(request.replyCount).isEqualTo(1);
             assertThat(request.latencyNanos).isBetween(0L, refused ? 0 : deadlineNanos);
             assertThat(request.releaseCount).isEqualTo(refused ? 0 : 1);

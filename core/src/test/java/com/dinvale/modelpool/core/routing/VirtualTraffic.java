@@ -62,9 +62,12 @@ final class VirtualTraffic {
                 .orElseThrow();
     }
 
+    /** Counts a result in the second when it completes. */
     double getGoodput(double fromSecond, double toSecond) {
-        return selectRequests(fromSecond, toSecond)
+        return requests.stream()
                         .filter(VirtualPool.Request::hasResult)
+                        .mapToLong(request -> request.arrivalNanos + request.latencyNanos)
+                        .filter(nanos -> nanos >= fromSecond * SECOND && nanos < toSecond * SECOND)
                         .count()
                 / (toSecond - fromSecond);
     }

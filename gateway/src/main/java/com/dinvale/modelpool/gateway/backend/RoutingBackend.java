@@ -106,17 +106,7 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
 
         @Override
         public void acquireToken(ModelPolicy model, Call<ByteBuf> call) {
-            coordination.acquireToken(model, new Coordination.TokenCallback() {
-                @Override
-                public void onTokenGranted() {
-                    call.onTokenGranted();
-                }
-
-                @Override
-                public void onTokenDenied(long retryAfterNanos) {
-                    call.onTokenDenied(retryAfterNanos);
-                }
-            });
+            coordination.acquireToken(model, call);
         }
 
         @Override

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
@@ -58,17 +59,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
     @Override
     public void acquireToken(ModelPolicy model, TokenCallback callback) {
-        coordinator.getQuotas().acquireToken(model.getName(), new com.dinvale.modelpool.core.quota.TokenCallback() {
-            @Override
-            public void onTokenGranted() {
-                callback.onTokenGranted();
-            }
-
-            @Override
-            public void onTokenDenied(long retryAfterNanos) {
-                callback.onTokenDenied(retryAfterNanos);
-            }
-        });
+        coordinator.getQuotas().acquireToken(model.getName(), callback);
     }
 
     @Override

@@ -26,6 +26,7 @@ import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
