@@ -57,7 +57,10 @@ public final class PacingHandler extends ChannelDuplexHandler {
             scheduleSample();
         }
         pendingWriteCount++;
-        context.write(message, promise.unvoid().addListener(written -> pendingWriteCount--));
+        context.write(message, promise.unvoid().addListener(written -> {
+            pendingWriteCount--;
+            pacer.recordSent(sampling ? byteCount : 0);
+        }));
     }
 
     private void scheduleSample() {

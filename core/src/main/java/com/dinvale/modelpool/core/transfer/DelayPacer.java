@@ -3,15 +3,29 @@ package com.dinvale.modelpool.core.transfer;
 /**
  * Chooses the sending rate of one connection from its queueing delay, so that a transfer fills its link without filling
  * the queue that requests share with it. It needs no link speed. journal/transfer-pacing.md has the measurements.
+ *
+ * <p>Real networks also have delay that no sender causes. It must not slow a transfer, so delay counts only once it has
+ * lasted many round trips, a minimum window grows with the base round trip, and the rate has a floor at a share of the
+ * measured throughput.
  */
 public final class DelayPacer {
     public static final long MAX_BYTES_PER_SECOND = Integer.MAX_VALUE;
+    private static final double MIN_BYTES_PER_SECOND = 1e6;
     private static final double INITIAL_BYTES_PER_SECOND = 32e6;
     private static final long MIN_SAMPLE_NANOS = 2_000_000;
     private static final long MAX_SAMPLE_NANOS = 100_000_000;
+
     private static final long MIN_TARGET_NANOS = 1_500_000;
-    /** Delay from other traffic cannot push the rate below this many bytes per round trip. */
+    private static final int TARGET_BASE_ROUND_TRIPS = 4;
+    private static final int PERSISTENCE_BASE_ROUND_TRIPS = 24;
     private static final long MIN_WINDOW_BYTES = 16 << 10;
+    private static final double MIN_WINDOW_BYTES_PER_BASE_NANO = 0.4;
+
+    private static final long THROUGHPUT_WINDOW_NANOS = 200_000_000;
+    private static final double THROUGHPUT_DECAY = 0.95;
+    private static final double FLOOR_SHARE = 0.6;
+    private static final double RECOVERY_SHARE = 0.9;
+    private static final double RECOVERY_INCREASE = 0.05;
 
     /** The rate goes below the delivery rate by enough to empty the queue in about this many samples. */
     private static final double DRAIN_SAMPLES = 25;
@@ -27,37 +41,79 @@ public final class DelayPacer {
 
     private long baseNanos = Long.MAX_VALUE;
     private long previousInFlightBytes;
+    /** For how long every sample has shown delay. */
+    private long delayedNanos;
+
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     /** Samples since the last queue; a new connection starts at the fastest growth. */
     private int clearSamples = CAUTIOUS_SAMPLES + (int) (MAX_INCREASE / MIN_INCREASE);
+    /** The highest recent throughput, in bytes per second. */
+    private double bestThroughput;
+
+    private long windowNanos;
+    private long windowBytes;
 
     /** Takes a sample, {@code elapsedNanos} after the previous one, and returns the rate in bytes per second. */
     public long updateRate(long elapsedNanos, long smoothedRoundTripNanos, long inFlightBytes) {
         recordRoundTrip(smoothedRoundTripNanos);
-        long limitNanos = baseNanos + Math.max(MIN_TARGET_NANOS, baseNanos);
-        // The smoothed round trip lags. The bytes in flight do not, so they show a queue first, and its end too.
-        boolean windowFull = inFlightBytes > Math.max(MIN_WINDOW_BYTES, bytesPerSecond * limitNanos / 1e9);
-        // The kernel sends in bursts, so a full window counts only once the round trip has begun to rise as well.
-        boolean queued = (windowFull && smoothedRoundTripNanos > (baseNanos + limitNanos) / 2)
-                || (smoothedRoundTripNanos > 2 * limitNanos && inFlightBytes > 4 * MIN_WINDOW_BYTES);
-        if (queued) {
-            clearSamples = 0;
-            double drainShare = Math.clamp(
-                    (smoothedRoundTripNanos - baseNanos) / (DRAIN_SAMPLES * getSampleNanos()),
-                    MIN_DRAIN_SHARE,
-                    MAX_DRAIN_SHARE);
-            // What was sent and did not add to the bytes in flight has been delivered.
-            double deliveryRate =
-                    bytesPerSecond - (inFlightBytes - previousInFlightBytes) * 1e9 / Math.max(1, elapsedNanos);
-            bytesPerSecond = Math.min(
-                    bytesPerSecond, (1 - drainShare) * Math.max(MIN_DELIVERY_RATIO * bytesPerSecond, deliveryRate));
-        } else if (smoothedRoundTripNanos <= limitNanos || inFlightBytes <= MIN_WINDOW_BYTES) {
-            // The rate stays near the one at which the queue formed, and grows faster once that is evidently too low.
-            double increase = MIN_INCREASE * Math.max(1, ++clearSamples - CAUTIOUS_SAMPLES);
-            bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * (1 + Math.min(MAX_INCREASE, increase)));
-        }
+        long growthBytes = inFlightBytes - previousInFlightBytes;
         previousInFlightBytes = inFlightBytes;
+        updateThroughput(elapsedNanos, growthBytes);
+
+        long limitNanos = baseNanos + Math.max(MIN_TARGET_NANOS, TARGET_BASE_ROUND_TRIPS * baseNanos);
+        boolean smallWindow = inFlightBytes <= Math.max(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES_PER_BASE_NANO * baseNanos);
+        // The smoothed round trip lags, and the bytes in flight do not. But the kernel sends in bursts, so a full
+        // window
+        // counts only once the round trip has begun to rise as well.
+        boolean windowFull = inFlightBytes > bytesPerSecond * limitNanos / 1e9;
+        if (smallWindow || (!windowFull && smoothedRoundTripNanos <= limitNanos)) {
+            delayedNanos = 0;
+            increaseRate();
+            return getBytesPerSecond();
+        }
+        delayedNanos += elapsedNanos;
+        clearSamples = Math.min(clearSamples, CAUTIOUS_SAMPLES);
+        if (delayedNanos > PERSISTENCE_BASE_ROUND_TRIPS * baseNanos
+                && smoothedRoundTripNanos > (windowFull ? (baseNanos + limitNanos) / 2 : 2 * limitNanos)) {
+            // What was sent and did not add to the bytes in flight has been delivered.
+            decreaseRate(
+                    bytesPerSecond - growthBytes * 1e9 / Math.max(1, elapsedNanos), smoothedRoundTripNanos - baseNanos);
+        } else if (windowFull) {
+            bytesPerSecond = Math.min(bytesPerSecond, Math.max(getFloor(), (1 - MIN_INCREASE) * bytesPerSecond));
+        }
         return getBytesPerSecond();
+    }
+
+    private void updateThroughput(long elapsedNanos, long growthBytes) {
+        windowNanos += elapsedNanos;
+        windowBytes -= growthBytes;
+        if (windowNanos >= THROUGHPUT_WINDOW_NANOS) {
+            bestThroughput = Math.max(
+                    THROUGHPUT_DECAY * bestThroughput, Math.min(bytesPerSecond, windowBytes * 1e9 / windowNanos));
+            windowNanos = 0;
+            windowBytes = 0;
+        }
+    }
+
+    /** The rate stays near the one at which the queue formed, and grows faster once that is evidently too low. */
+    private void increaseRate() {
+        double increase = Math.clamp(
+                MIN_INCREASE * (++clearSamples - CAUTIOUS_SAMPLES),
+                bytesPerSecond < RECOVERY_SHARE * bestThroughput ? RECOVERY_INCREASE : MIN_INCREASE,
+                MAX_INCREASE);
+        bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * (1 + increase));
+    }
+
+    private void decreaseRate(double deliveryRate, long queueNanos) {
+        clearSamples = 0;
+        double drainShare =
+                Math.clamp(queueNanos / (DRAIN_SAMPLES * getSampleNanos()), MIN_DRAIN_SHARE, MAX_DRAIN_SHARE);
+        double drainingRate = (1 - drainShare) * Math.max(MIN_DELIVERY_RATIO * bytesPerSecond, deliveryRate);
+        bytesPerSecond = Math.min(bytesPerSecond, Math.max(getFloor(), drainingRate));
+    }
+
+    private double getFloor() {
+        return Math.max(FLOOR_SHARE * bestThroughput, MIN_BYTES_PER_SECOND);
     }
 
     /** Returns how long to wait for the next sample while data is being sent. */
@@ -67,6 +123,11 @@ public final class DelayPacer {
 
     public long getBytesPerSecond() {
         return (long) bytesPerSecond;
+    }
+
+    /** Records bytes that the socket has accepted. */
+    public void recordSent(long byteCount) {
+        windowBytes += byteCount;
     }
 
     /** Records a round trip without changing the rate; the shortest one counts as that of an empty queue. */

@@ -2,35 +2,66 @@ package com.dinvale.modelpool.core.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DelayPacerTest {
-    private static final double MAX_QUEUE_SECONDS = 0.05;
+    private static final double BUFFER_SECONDS = 0.05;
 
-    /** A fluid model of one link with a 50 ms buffer. */
-    @ParameterizedTest
-    @CsvSource({"10e6,0.0003", "50e6,0.003", "200e6,0.003", "1.25e9,0.0003"})
-    void fillsALinkOfAnySpeedAndKeepsItsQueueShort(double linkRate, double baseSeconds) {
+    private record Result(double utilization, double meanQueueSeconds) {}
+
+    /** Runs a fluid model of one link, whose path adds random delay and stalls that the sender does not cause. */
+    private static Result simulateLink(
+            double linkRate, double baseSeconds, double jitterSeconds, double stallsPerSecond) {
+        Random random = new Random(1);
         DelayPacer pacer = new DelayPacer();
         pacer.recordRoundTrip((long) (baseSeconds * 1e9));
-        double rate = (double) pacer.getBytesPerSecond();
+        double step = pacer.getSampleNanos() / 1e9;
         double queueSeconds = 0;
-        double totalSeconds = 0;
+        double stallSeconds = 0;
+        int stallSamples = 0;
+        double smoothedSeconds = baseSeconds;
         double deliveredBytes = 0;
-        for (int sample = 0; sample < 2000; sample++) {
-            double step = pacer.getSampleNanos() / 1e9;
-            double delivered = Math.min(linkRate * step, rate * step + queueSeconds * linkRate);
-            queueSeconds = Math.clamp(queueSeconds + step * (rate / linkRate - 1), 0, MAX_QUEUE_SECONDS);
-            double roundTrip = baseSeconds + queueSeconds;
-            rate = (double) pacer.updateRate(
-                    pacer.getSampleNanos(), (long) (roundTrip * 1e9), (long) (delivered / step * roundTrip));
-            if (sample >= 100) {
-                totalSeconds += step;
-                deliveredBytes += delivered;
-                assertThat(queueSeconds).isLessThan(0.006);
-            }
+        double queueSum = 0;
+        int sampleCount = 5000;
+        for (int sample = 0; sample < sampleCount; sample++) {
+            double available = pacer.getBytesPerSecond() * step + queueSeconds * linkRate;
+            double delivered = Math.min(linkRate * step, available);
+            double nextQueueSeconds = Math.min(BUFFER_SECONDS, (available - delivered) / linkRate);
+            pacer.recordSent((long) (delivered + (nextQueueSeconds - queueSeconds) * linkRate));
+            queueSeconds = nextQueueSeconds;
+            stallSamples = random.nextDouble() < stallsPerSecond * step ? 15 : Math.max(0, stallSamples - 1);
+            stallSeconds = stallSamples > 0 ? stallSeconds + step : 0;
+            double roundTrip = baseSeconds + queueSeconds + stallSeconds + jitterSeconds * random.nextExponential();
+            smoothedSeconds += (roundTrip - smoothedSeconds) / 2;
+            pacer.updateRate(
+                    pacer.getSampleNanos(), (long) (smoothedSeconds * 1e9), (long) (delivered / step * roundTrip));
+            deliveredBytes += delivered;
+            queueSum += queueSeconds;
         }
-        assertThat(deliveredBytes / totalSeconds).isGreaterThan(0.85 * linkRate);
+        return new Result(deliveredBytes / (sampleCount * step * linkRate), queueSum / sampleCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "10e6,0.0001,0.005",
+        "50e6,0.0001,0.003",
+        "1.25e9,0.0001,0.003",
+        "50e6,0.0013,0.015",
+        "200e6,0.0013,0.010"
+    })
+    void fillsALinkOfAnySpeedAndKeepsItsQueueShort(double linkRate, double baseSeconds, double maxQueueSeconds) {
+        Result result = simulateLink(linkRate, baseSeconds, 0, 0);
+        assertThat(result.utilization()).isGreaterThan(0.9);
+        assertThat(result.meanQueueSeconds()).isLessThan(maxQueueSeconds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50e6,0.002,1", "200e6,0.002,1", "90e6,0.002,5", "50e6,0.006,3", "90e6,0.006,3"})
+    void delayThatItDoesNotCauseLeavesTheLinkBusy(double linkRate, double jitterSeconds, double stallsPerSecond) {
+        assertThat(simulateLink(linkRate, 0.0013, jitterSeconds, stallsPerSecond)
+                        .utilization())
+                .isGreaterThan(0.75);
     }
 }
