@@ -128,8 +128,9 @@ final class ClusterState {
     /** Sets a class and a reserve in the state only. */
     void updateReplica(Replica replica, ReplicaClass replicaClass, double reservedSlots, boolean exclusive) {
         int exclusiveBefore = replica.getExclusiveSlots();
-        replica.model.reserveChanged |= replica.replicaClass != replicaClass || replica.reservedSlots != reservedSlots;
-        replica.model.elasticChanged = true;
+        boolean changed = replica.replicaClass != replicaClass || replica.reservedSlots != reservedSlots;
+        replica.model.reserveChanged |= changed;
+        replica.model.elasticChanged |= changed;
         replica.model.standbyCount += (replicaClass == ReplicaClass.STANDBY ? 1 : 0) - (replica.isStandby() ? 1 : 0);
         replica.replicaClass = replicaClass;
         replica.reservedSlots = reservedSlots;

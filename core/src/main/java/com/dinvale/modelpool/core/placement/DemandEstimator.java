@@ -9,17 +9,14 @@ final class DemandEstimator {
     /** A model without a request for this long has no demand. */
     static final long IDLE_NANOS = 5_000_000_000L;
 
-    private static final double REPORT_SECONDS = 0.05;
+    private static final double WINDOW_SECONDS = 0.05;
 
     /** A gateway that has not listed the model for this long has no traffic for it. */
     private static final long REPORT_EXPIRY_NANOS = 120_000_000;
 
     private static final double SIGNIFICANT_DEVIATIONS = 3;
 
-    /** The rate of a gateway's last report, and the lower of that and the rate of the report before it. */
-    private record GatewaySample(double rate, double sustainedRate, long nanos) {}
-
-    private final Map<String, GatewaySample> samplesByGateway = new LinkedHashMap<>();
+    private final Map<String, GatewayWindow> windowsByGateway = new LinkedHashMap<>();
 
     /** As {@link #offered}, but raised at once by a surge. */
     private final DecayingRate estimate = new DecayingRate(2);
@@ -39,12 +36,9 @@ final class DemandEstimator {
     private long lastRequestNanos;
 
     void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
-        // A surge must last for two reports. One burst does not count, nor does the backlog of a paused gateway.
-        double rate = demand.getOfferedCount() / Math.max(intervalNanos / 1e9, REPORT_SECONDS / 2);
-        GatewaySample previous = samplesByGateway.get(gatewayId);
-        boolean consecutive = previous != null && nowNanos - previous.nanos() < REPORT_EXPIRY_NANOS;
-        double sustainedRate = previous != null && consecutive ? Math.min(rate, previous.rate()) : 0;
-        samplesByGateway.put(gatewayId, new GatewaySample(rate, sustainedRate, nowNanos));
+        windowsByGateway
+                .computeIfAbsent(gatewayId, unused -> new GatewayWindow())
+                .addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
         estimate.addCount(demand.getOfferedCount(), nowNanos);
         offered.addCount(demand.getOfferedCount(), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
@@ -69,43 +63,44 @@ final class DemandEstimator {
         if (!wasRequestedWithin(IDLE_NANOS, nowNanos)) {
             return 0;
         }
-        samplesByGateway.values().removeIf(sample -> nowNanos - sample.nanos() >= REPORT_EXPIRY_NANOS);
+        windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos >= REPORT_EXPIRY_NANOS);
         double recent = 0;
-        for (GatewaySample sample : samplesByGateway.values()) {
-            recent += sample.sustainedRate();
+        for (GatewayWindow window : windowsByGateway.values()) {
+            recent += window.sustainedRate;
         }
         double mean = estimate.getRate(nowNanos);
         if (recent - mean
-                > SIGNIFICANT_DEVIATIONS * Math.sqrt(Math.max(mean, 1 / REPORT_SECONDS) / (2 * REPORT_SECONDS))) {
-            estimate.setRate(recent, nowNanos);
+                > SIGNIFICANT_DEVIATIONS * Math.sqrt(Math.max(mean, 1 / WINDOW_SECONDS) / (2 * WINDOW_SECONDS))) {
+            estimate.raiseRate(recent, nowNanos);
             return recent;
         }
         return Math.max(0.01, mean);
     }
 
-    /** Events per second, weighted exponentially by age. */
-    static final class DecayingRate {
-        private final double timeConstantSeconds;
-        private double rate;
-        private long updatedNanos;
+    /**
+     * One gateway's reports, joined into windows, because it reports early while requests wait for a load. A surge must last for two windows, so neither one burst nor the backlog of a paused gateway counts.
+     */
+    private static final class GatewayWindow {
+        long lastReportNanos;
+        double sustainedRate;
+        private double lastRate;
+        private long count;
+        private long spanNanos;
+        private boolean started;
 
-        DecayingRate(double timeConstantSeconds) {
-            this.timeConstantSeconds = timeConstantSeconds;
-        }
-
-        void addCount(double count, long nowNanos) {
-            if (count > 0) {
-                setRate(getRate(nowNanos) + count / timeConstantSeconds, nowNanos);
+        void addReport(int offeredCount, long intervalNanos, long nowNanos) {
+            // Reports that did not list the model are part of the window too.
+            spanNanos += started ? Math.max(intervalNanos, nowNanos - lastReportNanos) : intervalNanos;
+            count += offeredCount;
+            started = true;
+            lastReportNanos = nowNanos;
+            if (spanNanos >= 0.8 * WINDOW_SECONDS * 1e9) {
+                double rate = count * 1e9 / spanNanos;
+                sustainedRate = Math.min(rate, lastRate);
+                lastRate = rate;
+                count = 0;
+                spanNanos = 0;
             }
-        }
-
-        void setRate(double next, long nowNanos) {
-            rate = next;
-            updatedNanos = nowNanos;
-        }
-
-        double getRate(long nowNanos) {
-            return rate == 0 ? 0 : rate * StrictMath.exp((updatedNanos - nowNanos) / 1e9 / timeConstantSeconds);
         }
     }
 }

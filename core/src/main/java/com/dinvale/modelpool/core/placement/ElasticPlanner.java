@@ -8,7 +8,9 @@ import java.util.List;
 
 /** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
 final class ElasticPlanner {
-    private static final long RETRY_NANOS = 200_000_000;
+    /** The supply of a model whose replicas have not changed depends only on its neighbours' demand. */
+    private static final long SUPPLY_REFRESH_NANOS = 250_000_000;
+
     private static final long HEADROOM_CHECK_NANOS = 1_000_000_000;
     private static final double MAX_HEADROOM_FACTOR = 4;
     private static final double SCALE_IN_MARGIN = 1.2;
@@ -17,6 +19,8 @@ final class ElasticPlanner {
 
     private final ClusterState cluster;
     private final Placer placer;
+    private final long[] typicalServiceNanos = {DEFAULT_SERVICE_NANOS, DEFAULT_SERVICE_NANOS, DEFAULT_SERVICE_NANOS};
+    private int incompleteCount;
 
     ElasticPlanner(ClusterState cluster, Placer placer) {
         this.cluster = cluster;
@@ -31,18 +35,27 @@ final class ElasticPlanner {
     void planDemand() {
         long nowNanos = cluster.getNanos();
         List<ModelState> active = new ArrayList<>();
+        incompleteCount = 0;
         for (ModelState model : cluster.models) {
+            incompleteCount += model.elasticIncomplete ? 1 : 0;
             if (model.elasticChanged
                     || model.peakSlots > 0
                     || model.demand.wasRequestedWithin(DemandEstimator.IDLE_NANOS, nowNanos)) {
-                model.elasticChanged = false;
                 estimateDemand(model);
-                active.add(model);
+                boolean lacking = model.suppliedSlots < model.requiredSlots && nowNanos - model.elasticRetryNanos >= 0;
+                if (model.elasticChanged || lacking || nowNanos - model.supplyNanos >= SUPPLY_REFRESH_NANOS) {
+                    model.elasticChanged = false;
+                    model.supplyNanos = nowNanos;
+                    active.add(model);
+                }
             }
         }
         List<ModelState> growing = new ArrayList<>();
         for (ModelState model : active) {
-            if (!model.rollout.getTargetDigest().isEmpty()) {
+            if (model.rollout.getTargetDigest().isEmpty()) {
+                model.peakSlots = 0;
+                model.suppliedSlots = 0;
+            } else {
                 retireReplicas(model);
                 estimateSupply(model);
                 adjustHeadroom(model);
@@ -54,7 +67,7 @@ final class ElasticPlanner {
             }
         }
         growing.sort(Comparator.comparingInt((ModelState model) -> -model.getPriorityRank())
-                .thenComparingDouble(model -> -model.computePressure(model.suppliedSlots)));
+                .thenComparingDouble(model -> -model.computePressure()));
         for (ModelState model : growing) {
             if (!placer.isExhausted()) {
                 scaleOut(model);
@@ -64,11 +77,22 @@ final class ElasticPlanner {
 
     private void estimateDemand(ModelState model) {
         double rate = Math.min(model.demand.estimateRate(cluster.getNanos()), model.policy.getQuotaRate());
-        model.busySlots = rate * (model.serviceNanos > 0 ? model.serviceNanos : DEFAULT_SERVICE_NANOS) / 1e9;
+        model.busySlots = rate * estimateServiceNanos(model) / 1e9;
         model.requiredSlots = model.headroomFactor * addHeadroom(model.busySlots);
         model.peakSlots = Math.max(model.peakSlots, model.requiredSlots);
+        model.recentBusySlots.raiseRate(model.busySlots, cluster.getNanos());
         double sharedSlots = model.busySlots - (model.isCritical() ? model.getReserveSlots() : 0);
         model.sharedSlotsPerReplica = Math.max(0, sharedSlots) / Math.max(1, model.replicas.size());
+    }
+
+    /** A model that has never been loaded is assumed to be like the recently active ones of its priority. */
+    private long estimateServiceNanos(ModelState model) {
+        int rank = model.getPriorityRank();
+        if (model.serviceNanos == 0) {
+            return typicalServiceNanos[rank];
+        }
+        typicalServiceNanos[rank] += (model.serviceNanos - typicalServiceNanos[rank]) / 64;
+        return model.serviceNanos;
     }
 
     private static double estimateSlots(Replica replica) {
@@ -101,12 +125,15 @@ final class ElasticPlanner {
         if (steady && cluster.getNanos() - model.headroomCheckNanos < HEADROOM_CHECK_NANOS) {
             return;
         }
-        if (steady && demand.shortfallCount >= 3 && demand.shortfallCount > 0.005 * demand.offeredCount) {
+        boolean shortfall = steady && demand.shortfallCount >= 3 && demand.shortfallCount > 0.005 * demand.offeredCount;
+        // The failures of one period come from a fault or a stall as often as from too few replicas.
+        if (shortfall && model.shortfallSeen) {
             double metFactor = model.suppliedSlots / Math.max(1e-9, addHeadroom(model.busySlots));
             model.headroomFactor = Math.min(MAX_HEADROOM_FACTOR, 1.2 * Math.max(model.headroomFactor, metFactor));
-        } else if (steady) {
+        } else if (steady && !shortfall) {
             model.headroomFactor = Math.max(1, 0.99 * model.headroomFactor);
         }
+        model.shortfallSeen = shortfall;
         model.headroomCheckNanos = cluster.getNanos();
         demand.shortfallCount = 0;
         demand.offeredCount = 0;
@@ -128,7 +155,7 @@ final class ElasticPlanner {
         }
         model.elasticIncomplete = model.suppliedSlots < model.requiredSlots;
         if (model.elasticIncomplete) {
-            model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
+            model.elasticRetryNanos = placer.computeRetryNanos(model, incompleteCount);
         }
     }
 
@@ -225,7 +252,7 @@ final class ElasticPlanner {
             model.rollout.blocked =
                     placer.startSearch(request, 1, 1).placeReplica(0) == null && !model.isFailingToLoad();
             if (model.rollout.blocked) {
-                model.elasticRetryNanos = cluster.getNanos() + RETRY_NANOS;
+                model.elasticRetryNanos = placer.computeRetryNanos(model, incompleteCount);
             }
         }
     }

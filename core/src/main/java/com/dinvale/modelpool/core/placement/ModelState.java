@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One model's policy, its replicas on workers that are not lost, and what has been measured about it. */
 final class ModelState {
     private static final int TOLERATED_LOAD_FAILURES = 2;
+    private static final double SERVICE_RISE_SECONDS = 8;
 
     final String name;
     ModelPolicy policy;
@@ -23,6 +24,8 @@ final class ModelState {
 
     /** Mean service time; 0 if unknown. */
     long serviceNanos;
+
+    private long serviceSampleNanos;
 
     /** Shortest load seen; 0 if unknown. */
     long loadNanos;
@@ -41,10 +44,14 @@ final class ModelState {
 
     double requiredSlots;
 
+    /** The decaying peak of {@link #busySlots}. */
+    final DecayingRate recentBusySlots = new DecayingRate(15);
+
     /** Slots that the pinned and elastic replicas can get, and the same for all replicas. */
     double suppliedSlots;
 
     double residentSlots;
+    long supplyNanos;
     double sharedSlotsPerReplica;
 
     /** The peak of {@link #requiredSlots} since the last scale-in check. */
@@ -56,11 +63,12 @@ final class ModelState {
     double headroomFactor = 1;
 
     long headroomCheckNanos;
+    boolean shortfallSeen;
     boolean elasticIncomplete;
     long elasticRetryNanos;
     int standbyTarget;
 
-    /** Result of the last evaluation of {@link ElasticPlanner}; false lets it skip an idle model. */
+    /** The elastic replicas must be planned in the next round. */
     boolean elasticChanged = true;
 
     ModelState(ModelPolicy policy, long nowNanos) {
@@ -71,6 +79,8 @@ final class ModelState {
         elasticRetryNanos = nowNanos;
         headroomCheckNanos = nowNanos;
         scaleInNanos = nowNanos;
+        supplyNanos = nowNanos;
+        serviceSampleNanos = nowNanos;
     }
 
     boolean isCritical() {
@@ -105,9 +115,19 @@ final class ModelState {
         return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
     }
 
-    /** Returns how badly the model lacks slots if it has {@code slots}: its utilization, weighted by its priority. */
-    double computePressure(double slots) {
-        return (1 << (2 * getPriorityRank())) * busySlots / Math.max(0.05, slots);
+    /** Returns how badly the model lacks slots now: its utilization, weighted by its priority. */
+    double computePressure() {
+        return weighUtilization(busySlots, suppliedSlots);
+    }
+
+    /** Returns the pressure after the loss of one replica. It uses the recent peak, so a short lull costs no replica. */
+    double computePressureAfterEviction() {
+        return weighUtilization(
+                Math.max(busySlots, recentBusySlots.getRate(supplyNanos)), residentSlots * (1 - 1.0 / replicas.size()));
+    }
+
+    private double weighUtilization(double demandSlots, double slots) {
+        return (1 << (2 * getPriorityRank())) * demandSlots / Math.max(0.05, slots);
     }
 
     List<Replica> selectReplicas(Predicate<Replica> filter) {
@@ -130,6 +150,18 @@ final class ModelState {
 
     Backoff getBackoff(String digest) {
         return backoffsByDigest.computeIfAbsent(digest, unused -> new Backoff(TOLERATED_LOAD_FAILURES));
+    }
+
+    /** Follows a gateway's mean, slowly upward: a stall of the pool stretches it for seconds, and must set off no loads. */
+    void recordServiceTime(long meanNanos, long nowNanos) {
+        if (meanNanos > 0) {
+            double seconds = Math.min(1, (nowNanos - serviceSampleNanos) / 1e9);
+            long differenceNanos = Math.min(meanNanos, 2 * serviceNanos) - serviceNanos;
+            serviceNanos += serviceNanos == 0
+                    ? meanNanos
+                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? SERVICE_RISE_SECONDS : 1));
+            serviceSampleNanos = nowNanos;
+        }
     }
 
     boolean isFailingToLoad() {

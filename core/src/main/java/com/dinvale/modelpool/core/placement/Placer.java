@@ -21,6 +21,9 @@ final class Placer {
 
     private static final int MIN_PINNED_SAMPLE_SIZE = 1024;
 
+    private static final long MIN_RETRY_NANOS = 200_000_000;
+    private static final long RETRY_NANOS_PER_EVALUATION = 5000;
+
     private final ClusterState cluster;
     private final Function<String, Set<String>> cachingWorkers;
     private int remainingEvaluations;
@@ -29,6 +32,14 @@ final class Placer {
     Placer(ClusterState cluster, Function<String, Set<String>> cachingWorkers) {
         this.cluster = cluster;
         this.cachingWorkers = cachingWorkers;
+    }
+
+    /**
+     * Returns when a model that found no room should search again. The delay grows with {@code blockedCount}, the number of such models, so that their searches never use up the rounds of the others.
+     */
+    long computeRetryNanos(ModelState model, int blockedCount) {
+        long delayNanos = model.isCritical() ? 0 : RETRY_NANOS_PER_EVALUATION * blockedCount * cluster.workers.size();
+        return cluster.getNanos() + Math.max(MIN_RETRY_NANOS, delayNanos);
     }
 
     void startRound() {

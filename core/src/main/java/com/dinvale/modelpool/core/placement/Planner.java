@@ -110,11 +110,7 @@ public final class Planner {
             if (model != null) {
                 model.demand.recordDemand(gatewayId, demand, report.getIntervalNanos(), cluster.getNanos());
                 demand.getDigestsList().forEach(model.rollout::recordOutcomes);
-                if (demand.getServiceNanos() > 0) {
-                    // One report moves the estimate by a bounded step, so a stalled request sets off no loads.
-                    long sample = Math.min(demand.getServiceNanos(), 2 * model.serviceNanos);
-                    model.serviceNanos += sample == 0 ? demand.getServiceNanos() : (sample - model.serviceNanos) / 32;
-                }
+                model.recordServiceTime(demand.getServiceNanos(), cluster.getNanos());
             }
         }
         for (Ejection ejection : report.getEjectionsList()) {

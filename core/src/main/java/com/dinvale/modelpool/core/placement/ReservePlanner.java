@@ -8,7 +8,7 @@ import java.util.OptionalDouble;
 
 /** Keeps each model's pinned replicas and reserved slots whole, and moves them to its target digest. */
 final class ReservePlanner {
-    private static final long RETRY_NANOS = 200_000_000;
+
     private static final long DEFRAGMENTATION_PERIOD_NANOS = 2_000_000_000;
 
     /** A critical reserve should be whole this long after a worker fell silent. */
@@ -22,6 +22,7 @@ final class ReservePlanner {
     private final Placer placer;
     private final ReserveReleaser releaser;
     private long nextDefragmentationNanos;
+    private int incompleteCount;
 
     ReservePlanner(ClusterState cluster, Placer placer) {
         this.cluster = cluster;
@@ -59,6 +60,8 @@ final class ReservePlanner {
 
     void planReserves() {
         long nowNanos = cluster.getNanos();
+        incompleteCount = (int)
+                cluster.models.stream().filter(model -> model.reserveIncomplete).count();
         for (ModelState model : cluster.models) {
             boolean retryDue = model.reserveIncomplete && nowNanos - model.reserveRetryNanos >= 0;
             boolean rolling = model.rollout.getPhase() == Rollout.Phase.ROLLING || model.rollout.isCanaryPending();
@@ -108,7 +111,7 @@ final class ReservePlanner {
         rollout.blocked = !startSuccessors(model, silenceLimit);
         if (!placed || rollout.blocked) {
             model.reserveIncomplete = true;
-            model.reserveRetryNanos = cluster.getNanos() + RETRY_NANOS;
+            model.reserveRetryNanos = placer.computeRetryNanos(model, incompleteCount);
         }
     }
 
@@ -121,7 +124,7 @@ final class ReservePlanner {
         }
     }
 
-    static List<Replica> selectStaying(ModelState model, long silenceLimit) {
+    private static List<Replica> selectStaying(ModelState model, long silenceLimit) {
         return model.selectReplicas(
                 replica -> replica.isPinned() && !replica.isLeaving() && replica.worker.silentNanos < silenceLimit);
     }

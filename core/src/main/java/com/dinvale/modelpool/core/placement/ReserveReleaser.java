@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.placement;
 
 import static com.dinvale.modelpool.core.placement.ReservePlanner.TOLERANCE;
-import static com.dinvale.modelpool.core.placement.ReservePlanner.selectStaying;
+import static com.dinvale.modelpool.core.placement.ReservePlanner.isWhole;
 import static com.dinvale.modelpool.core.placement.ReservePlanner.sumSlots;
 
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -38,12 +38,6 @@ final class ReserveReleaser {
                 cluster.evictReplica(
                         replica, Eviction.Cause.REPLACED, "by " + successor.digest + " on the same worker");
                 cluster.assignReplica(successor, ReplicaClass.PINNED, slots);
-            } else if (isReplaced(replica)
-                    && !replica.isReady()
-                    && successor == null
-                    && replica.worker.isAssignable()
-                    && (replica.isLeaving() || model.rollout.getPhase() == Rollout.Phase.HALTED)) {
-                cluster.evictReplica(replica, Eviction.Cause.REPLACED, "before it was ready");
             }
         }
         // A successor that waits beside its predecessor does not stand in for any other replica.
@@ -88,21 +82,18 @@ final class ReserveReleaser {
         }
     }
 
-    /** Cancels the loads that were started for a worker that has since returned. */
+    /**
+     * Cancels loads that the reserve no longer needs, such as those for a worker that has since returned. Such a replica may be ready already, with its report under way, so the ready ones must be whole without it.
+     */
     private void cancelSurplusLoads(ModelState model) {
-        List<Replica> pinned = selectStaying(model, WorkerState.SUSPECT_NANOS);
-        if (pinned.stream().anyMatch(model::isOutdated)) {
+        List<Replica> serving = model.selectReplicas(replica -> replica.isPinned() && replica.isServing());
+        if (!isWhole(model, serving)) {
             return;
         }
-        int count = pinned.size();
-        double slots = sumSlots(pinned);
-        for (Replica replica : pinned.reversed()) {
-            if (!replica.isReady()
-                    && replica.worker.isAssignable()
-                    && count > model.getReserveReplicas()
-                    && slots - replica.reservedSlots >= model.getReserveSlots() - TOLERANCE) {
-                count--;
-                slots -= replica.reservedSlots;
+        serving.removeIf(replica -> replica.isLeaving() || model.isOutdated(replica));
+        boolean surplus = isWhole(model, serving);
+        for (Replica replica : model.selectReplicas(replica -> replica.isPinned() && !replica.isReady())) {
+            if (replica.worker.isAssignable() && (surplus || isReplaced(replica))) {
                 cluster.evictReplica(replica, Eviction.Cause.SCALED_IN, "the reserve is whole without this load");
             }
         }

@@ -65,14 +65,13 @@ final class VictimSelector {
             } else {
                 victims.add(replica);
                 cost += eligible.get(index).cost();
-                pressure +=
-                        replica.isStandby() || replica.model == request.model() ? 0 : computePressureWithout(replica);
+                pressure += replica.isStandby() || replica.model == request.model()
+                        ? 0
+                        : replica.model.computePressureAfterEviction();
             }
         }
         ModelState model = request.model();
-        boolean justified = request.isPinned()
-                || pressure == 0
-                || model.computePressure(model.suppliedSlots) > HYSTERESIS * pressure;
+        boolean justified = request.isPinned() || pressure == 0 || model.computePressure() > HYSTERESIS * pressure;
         return justified ? new Selection(victims, cost) : null;
     }
 
@@ -109,17 +108,12 @@ final class VictimSelector {
                         < StandbyPlanner.getRank(claimant, claimant.standbyCount + 1);
     }
 
-    private static double computePressureWithout(Replica replica) {
-        ModelState model = replica.model;
-        return model.computePressure(model.residentSlots * (1 - 1.0 / model.replicas.size()));
-    }
-
     /** The cost rises with the time to load the replica again, and with the requests that would miss it. */
     private static double computeCost(Replica replica, long nowNanos) {
         ModelState model = replica.model;
         double sizeCost = (double) replica.memoryBytes / replica.worker.spec.getMemoryBytes();
         if (!replica.isStandby()) {
-            double pressure = computePressureWithout(replica);
+            double pressure = replica.model.computePressureAfterEviction();
             return ELASTIC_COST * (1 + 4 * sizeCost + pressure / (1 + pressure) + (model.replicas.size() == 1 ? 4 : 0));
         }
         double requestsPerMinute = 60 * model.demand.popularity.getRate(nowNanos);

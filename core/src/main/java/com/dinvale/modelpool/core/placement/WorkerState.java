@@ -143,6 +143,9 @@ final class WorkerState {
     }
 
     void markModelsChanged() {
-        replicas.forEach(replica -> replica.model.reserveChanged = true);
+        replicas.forEach(replica -> {
+            replica.model.reserveChanged = true;
+            replica.model.elasticChanged = true;
+        });
     }
 }

@@ -78,6 +78,35 @@ class PlannerDemandTest {
     }
 
     @Test
+    void surgeIsSeenThroughEarlyReports() {
+        startPool(100, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
+        DemandReport report = DemandReport.newBuilder()
+                .setIntervalNanos(2_000_000)
+                .addModels(ModelDemand.newBuilder().setModel("model").setOfferedCount(2))
+                .build();
+
+        pool.scheduler.scheduleRepeating(2_000_000, () -> pool.planner.onDemandReport("other", report));
+        pool.advanceSeconds(0.2);
+
+        assertThat(pool.describeModel("model").replicas().loading()).isBetween(55, 75);
+    }
+
+    @Test
+    void stallThatStretchesServiceTimesStartsFewLoads() {
+        startPool(40, 3, createModel("model", Priority.STANDARD));
+        pool.ratesByModel.put("model", 100.0);
+        pool.advanceSeconds(20);
+        int loadCount = pool.loadCount;
+
+        for (int step = 0; step < 20; step++) {
+            reportDemand(ModelDemand.newBuilder().setModel("model").setServiceNanos(500_000_000));
+            pool.advanceSeconds(0.05);
+        }
+
+        assertThat(pool.loadCount - loadCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void refusalsDespiteTheEstimateAddReplicas() {
         startPool(40, 3, createModel("model", Priority.STANDARD));
         pool.ratesByModel.put("model", 100.0);
@@ -100,13 +129,14 @@ class PlannerDemandTest {
         assertThat(pool.listReady("bulk")).hasSize(10);
 
         pool.ratesByModel.put("standard", 60.0);
-        pool.advanceSeconds(20);
-        int changeCount = pool.loadCount;
-        pool.advanceSeconds(60);
+        long startNanos = pool.scheduler.getNanos();
+        pool.advanceSeconds(80);
 
         assertThat(pool.countReachableSlots("standard")).isGreaterThan(6);
         assertThat(pool.listReady("bulk")).isNotEmpty();
-        assertThat(pool.loadCount - changeCount).isLessThanOrEqualTo(1);
+        assertThat(pool.listEvents())
+                .filteredOn(event -> event.nanos() > startNanos && event.kind() == PlacementEvent.Kind.EVICTION)
+                .allMatch(event -> event.model().equals("bulk"));
     }
 
     /** Twice as many equally busy models as places must not evict one another in turn. */
