@@ -11,7 +11,9 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,15 @@ public interface ArtifactStore extends AutoCloseable {
 
     /** Looks up a digest in order to approve it. This resets its idle time, so a concurrent deletion either fails or comes first. */
     Optional<ApprovedArtifact> findArtifact(String digest);
+
+    /** Looks up many digests as {@link #findArtifact} does, and returns those that the store has. */
+    default Map<String, ApprovedArtifact> findArtifacts(List<String> digests) {
+        return digests.stream()
+                .distinct()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_TRANSFERS, this::findArtifact))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(ApprovedArtifact::getDigest, artifact -> artifact));
+    }
 
     /** Returns the artifacts in the order of their digests. */
     List<StoredArtifact> listArtifacts();

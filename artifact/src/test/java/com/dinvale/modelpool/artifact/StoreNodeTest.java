@@ -16,6 +16,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.Map;
 import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,6 +96,16 @@ class StoreNodeTest {
                 .toList()
                 .forEach(response -> assertThat(response.join().statusCode()).isEqualTo(200));
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(375));
+    }
+
+    @Test
+    void looksUpMoreDigestsThanFitOneRequest() {
+        List<String> digests = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            digests.add("sha256:%064x".formatted(index));
+        }
+        digests.add(artifact.getDigest());
+        assertThat(fleet.client.findArtifacts(digests)).isEqualTo(Map.of(artifact.getDigest(), artifact));
     }
 
     @Test

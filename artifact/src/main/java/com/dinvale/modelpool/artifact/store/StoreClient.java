@@ -3,12 +3,14 @@ package com.dinvale.modelpool.artifact.store;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoredArtifact;
 import com.dinvale.modelpool.artifact.UploadSource;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -21,9 +23,12 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -90,12 +95,28 @@ public final class StoreClient implements ArtifactStore {
 
     @Override
     public Optional<ApprovedArtifact> findArtifact(String digest) {
-        HttpResponse<InputStream> response =
-                sendRequest(createRequest("/" + digest + "/retain").POST(BodyPublishers.noBody()), 404);
-        byte[] body = readBody(response);
-        return response.statusCode() == 404
-                ? Optional.empty()
-                : Optional.of(ChunkManifest.decodeStored(body, digest).getArtifact());
+        return Optional.ofNullable(findArtifacts(List.of(digest)).get(digest));
+    }
+
+    @Override
+    public Map<String, ApprovedArtifact> findArtifacts(List<String> digests) {
+        Map<String, ApprovedArtifact> found = new HashMap<>();
+        digests.stream()
+                .gather(Gatherers.windowFixed(StoreRoutes.MAX_RETAIN_DIGESTS))
+                .gather(Gatherers.mapConcurrent(CONCURRENT_TRANSFERS, this::retainArtifacts))
+                .flatMap(List::stream)
+                .forEach(artifact -> found.put(artifact.getDigest(), artifact));
+        return found;
+    }
+
+    private List<ApprovedArtifact> retainArtifacts(List<String> digests) {
+        byte[] body = readBody(sendRequest(
+                createRequest("?retain=" + String.join(",", digests)).POST(BodyPublishers.noBody())));
+        try {
+            return RetainedArtifacts.parseFrom(body).getArtifactsList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new OperationFailedException("malformed reply from the store at " + url + ": " + e.getMessage(), e);
+        }
     }
 
     @Override

@@ -36,7 +36,9 @@ public final class StoreNode implements RunningNode {
                         channel -> channel.pipeline()
                                 .addLast(new PacingHandler(channel))
                                 .addLast(
-                                        new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(1 << 20)),
+                                        new HttpRequestDecoder(new HttpDecoderConfig()
+                                                .setMaxChunkSize(1 << 20)
+                                                .setMaxInitialLineLength(StoreRoutes.MAX_REQUEST_LINE_BYTES)),
                                         new HttpResponseEncoder(),
                                         new StoreConnection(routes, channel)));
     }

@@ -3,7 +3,10 @@ package com.dinvale.modelpool.artifact.store;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.RetainedArtifacts;
+import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.http.HttpCall;
@@ -16,6 +19,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
@@ -28,6 +32,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** What the store's connections share: access control, the bandwidth cap, and the routes without a streamed body. */
 public final class StoreRoutes {
     public static final String ARTIFACTS_PATH = "/v1/artifacts";
+    /** As many as fit the request line. */
+    static final int MAX_RETAIN_DIGESTS = 400;
+
+    static final int MAX_REQUEST_LINE_BYTES = 32 << 10;
     static final String BINARY = "application/octet-stream";
 
     private final StoreDirectory directory;
@@ -105,20 +113,43 @@ public final class StoreRoutes {
         if (call.method().equals(HttpMethod.GET) && call.uri().path().equals(ARTIFACTS_PATH)) {
             return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(directory.listArtifacts()));
         }
+        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(ARTIFACTS_PATH)) {
+            return retainArtifacts(getParameter(call, "retain").split(",", -1));
+        }
         if (segments.isEmpty()) {
             return endpoints.handleCall(call).join();
         }
         String digest = Digests.parseDigest(segments.getFirst());
         return switch (call.method() + " " + String.join("/", segments.subList(1, segments.size()))) {
             case "GET manifest" -> HttpReply.createResponse(200, BINARY, directory.readManifest(digest));
-            case "POST retain" -> HttpReply.createResponse(200, BINARY, directory.retainArtifact(digest));
+
             case "DELETE " -> deleteArtifact(digest, call);
             default -> endpoints.handleCall(call).join();
         };
     }
 
+    private static String getParameter(HttpCall call, String name) {
+        return String.join(",", call.uri().parameters().getOrDefault(name, List.of()));
+    }
+
+    private FullHttpResponse retainArtifacts(String[] digests) throws IOException {
+        RetainedArtifacts.Builder reply = RetainedArtifacts.newBuilder();
+        for (String text : digests) {
+            String digest = Digests.parseDigest(text);
+            try {
+                reply.addArtifacts(ChunkManifest.decodeStored(directory.retainArtifact(digest), digest)
+                        .getArtifact());
+            } catch (NoSuchFileException e) {
+                // An absent artifact is left out of the reply.
+            } catch (OperationFailedException e) {
+                throw new IOException(digest + " is damaged and must be pushed again: " + e.getMessage(), e);
+            }
+        }
+        return HttpReply.createResponse(200, BINARY, reply.build().toByteArray());
+    }
+
     private FullHttpResponse deleteArtifact(String digest, HttpCall call) throws IOException {
-        String seconds = String.join(",", call.uri().parameters().getOrDefault("min_idle_seconds", List.of()));
+        String seconds = getParameter(call, "min_idle_seconds");
         if (!seconds.matches("\\d{1,18}")) {
             throw new InvalidInputException("min_idle_seconds '" + seconds + "' is not a number of seconds");
         }

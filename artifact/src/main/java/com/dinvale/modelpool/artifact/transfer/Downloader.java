@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's fetches, which share its download cap by priority and then by age. Confined to the transfer loop. */
 final class Downloader {
+    /** A smaller artifact takes about a second on a slow link, and a swarm's connections and messages cost more than they gain. */
+    private static final long MIN_SWARM_BYTES = 64 << 20;
+
     private final Transport transport;
     private final TransferScheme scheme;
     private final StoreEndpoint store;
@@ -146,8 +149,11 @@ final class Downloader {
         return transport;
     }
 
-    TransferScheme getScheme() {
-        return scheme;
+    TransferScheme selectScheme(long sizeBytes) {
+        if (scheme != TransferScheme.AUTO) {
+            return scheme;
+        }
+        return sizeBytes < MIN_SWARM_BYTES ? TransferScheme.CHAIN : TransferScheme.SWARM;
     }
 
     StoreEndpoint getStore() {

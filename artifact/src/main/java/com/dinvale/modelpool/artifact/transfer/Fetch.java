@@ -35,6 +35,7 @@ final class Fetch implements ChunkSource.Listener {
     private final Downloader downloader;
     private final ApprovedArtifact artifact;
     private final CacheEntry entry;
+    private final TransferScheme scheme;
     private final Consumer<@Nullable String> callback;
     private final List<ChunkSource> sources = new ArrayList<>();
     private final Set<String> failedPeers = new LinkedHashSet<>();
@@ -67,6 +68,7 @@ final class Fetch implements ChunkSource.Listener {
         this.artifact = artifact;
         this.priority = priority;
         this.entry = entry;
+        scheme = downloader.selectScheme(artifact.getSizeBytes());
         this.callback = callback;
     }
 
@@ -90,7 +92,7 @@ final class Fetch implements ChunkSource.Listener {
     /** Asks the tracker for sources, or finds some without it. */
     void requestSources() {
         retryTicks = 0;
-        if (downloader.getScheme() == TransferScheme.STORE || !downloader.sendToTracker(createSourceRequest())) {
+        if (scheme == TransferScheme.STORE || !downloader.sendToTracker(createSourceRequest())) {
             useFallbackSource();
         } else if (trackerWaitTicks == 0) {
             trackerWaitTicks = TRACKER_TIMEOUT_TICKS;
@@ -101,7 +103,7 @@ final class Fetch implements ChunkSource.Listener {
         SourceRequest.Builder request = SourceRequest.newBuilder()
                 .setDigest(getDigest())
                 .setPriority(priority)
-                .setScheme(downloader.getScheme())
+                .setScheme(scheme)
                 .addAllFailedPeers(failedPeers)
                 .setStoreFailed(storeFailed);
         failedPeers.clear();
@@ -111,7 +113,7 @@ final class Fetch implements ChunkSource.Listener {
 
     /** Introduces the fetch to a new leader, which leaves running peer transfers as they are. */
     void onLeaderSession() {
-        if (downloader.getScheme() != TransferScheme.STORE) {
+        if (scheme != TransferScheme.STORE) {
             downloader.sendToTracker(createSourceRequest().addAllCurrentPeers(listPeers()));
         }
     }
@@ -167,7 +169,7 @@ final class Fetch implements ChunkSource.Listener {
                                 .setProtocolVersion(PeerChannel.PROTOCOL_VERSION)
                                 .setDigest(getDigest())
                                 .setPriority(priority)
-                                .setAnnounceChunks(downloader.getScheme() == TransferScheme.SWARM)
+                                .setAnnounceChunks(scheme == TransferScheme.SWARM)
                                 .build());
                 sources.add(source);
                 source.connect(downloader.getTransport());
@@ -212,7 +214,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private ChunkPicker.@Nullable Range pickChunks(ChunkSource source) {
-        if (downloader.getScheme() != TransferScheme.SWARM || source.getPeerAddress() == null) {
+        if (scheme != TransferScheme.SWARM || source.getPeerAddress() == null) {
             return picker.pickInOrder(source.getRequestCapacity());
         }
         List<BitSet> peerChunks = sources.stream()

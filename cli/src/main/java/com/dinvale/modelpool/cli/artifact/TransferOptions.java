@@ -23,11 +23,15 @@ public final class TransferOptions extends StoreOptions {
             description = "Cap on artifact bytes per second, in each direction (default: 0, no cap).")
     long bytesPerSecond;
 
+    // A chain is nearest to the link rate and uses the least CPU, but runs at the rate of its slowest upstream link;
+    // force
+    // it where all links are equal. journal/artifact-transfer.md compares the schemes.
     @Option(
             names = "--transfer",
             paramLabel = "SCHEME",
-            description = "Where artifacts come from: chain, swarm or store (default: chain).")
-    TransferScheme scheme = TransferScheme.CHAIN;
+            description =
+                    "Where artifacts come from: chain, swarm, store, or auto, which is chain below 64 MiB and swarm from there on (default: auto).")
+    TransferScheme scheme = TransferScheme.AUTO;
 
     @Option(
             names = "--cache-size",

@@ -229,8 +229,9 @@ public final class Tracker implements AutoCloseable {
         // A fetch that stalls although none of its peers failed may be cut off from every origin.
         boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
         Peer origin = selector.selectIdlePeer(true, stalled ? Integer.MAX_VALUE : SWARM_DEGREE);
-        if (origin != null) {
+        while (origin != null) {
             addSource(fetch, origin.address);
+            origin = fetch.peers.size() < SWARM_DEGREE ? selector.selectIdlePeer(true, 1) : null;
         }
         for (int attempt = 0; !repeated && attempt < 4 * SWARM_DEGREE && fetch.peers.size() < SWARM_DEGREE; attempt++) {
             TrackedFetch other = selector.drawSwarmMember();

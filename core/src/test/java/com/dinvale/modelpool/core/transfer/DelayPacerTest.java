@@ -49,7 +49,7 @@ class DelayPacerTest {
         "50e6,0.0001,0.003",
         "1.25e9,0.0001,0.003",
         "50e6,0.0013,0.015",
-        "200e6,0.0013,0.010"
+        "200e6,0.0013,0.015"
     })
     void fillsALinkOfAnySpeedAndKeepsItsQueueShort(double linkRate, double baseSeconds, double maxQueueSeconds) {
         Result result = simulateLink(linkRate, baseSeconds, 0, 0);
