@@ -4,6 +4,7 @@
 import argparse
 import json
 import os
+import signal
 import socket
 import subprocess
 import tempfile
@@ -69,6 +70,8 @@ class Benchmark:
     def __init__(self, stack: ExitStack, cpus: list[int], seconds: float, repeat_count: int) -> None:
         self.stack, self.seconds, self.repeat_count = stack, seconds, repeat_count
         self.server_cpu = str(cpus[0])
+        self.start_cpus = ",".join(map(str, cpus[:2]))
+        self.gateway_command: list[str] = []
         self.load_cpus = ",".join(map(str, cpus[1:4]))
         self.other_cpus = ",".join(map(str, cpus[4:]))
         self.home = Path(run_command(CHECKOUT / "bin/build"))
@@ -162,7 +165,11 @@ class Benchmark:
             time.sleep(0.5)
         nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
         node = next(node for node in nodes if node["role"] == "gateway")
-        return Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]))
+        self.gateway_command = node["command"]
+        server = Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]))
+        # The model processes hash slowly until they are compiled.
+        run_load(server, Load("grpc", "served"), 2 * self.seconds, self.load_cpus)
+        return server
 
     def compare_servers(self, servers: dict[str, Server], loads: list[Load]) -> None:
         """Warm the servers up, confine each to one CPU, and run every load on them alternately."""
@@ -175,6 +182,30 @@ class Benchmark:
             for name, load in cases:
                 measurement = run_load(servers[name], load, self.seconds, self.load_cpus)
                 print(f"{name:10}{load.protocol:12}{load.model:8}{load.element_bytes:8} B {measurement}", flush=True)
+
+    def measure_first_second(self, gateway: Server) -> None:
+        """Restart the gateway on two CPUs, with and without its warm-up, and time its first second of 2,500 requests/s."""
+        os.kill(gateway.pid, signal.SIGKILL)
+        time.sleep(1)
+        readiness_url = f"http://127.0.0.1:{gateway.http_port}/v2/health/ready"
+        for limit in ("0s", "3s") * self.repeat_count:
+            command = [
+                "env",
+                f"MODELPOOL_WARM_UP_LIMIT={limit}",
+                "taskset",
+                "-c",
+                self.start_cpus,
+                *self.gateway_command,
+            ]
+            start_seconds = time.monotonic()
+            with start_server(command, gateway.http_port, gateway.grpc_port) as server:
+                while subprocess.run(
+                    ["curl", "--noproxy", "*", "-sf", readiness_url], capture_output=True, check=False
+                ).returncode:
+                    time.sleep(0.05)
+                ready_seconds = time.monotonic() - start_seconds
+                measurement = run_load(server, Load("grpc", "served", in_flight=1024, rate=2500), 1, self.other_cpus)
+                print(f"warm-up limit {limit}, ready after {ready_seconds:.1f} s: {measurement}", flush=True)
 
     def measure_java_client(self) -> None:
         """Time small and large requests through the Java client."""
@@ -207,7 +238,9 @@ class Benchmark:
 def main() -> None:
     """Run the comparisons that the command line names."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("comparisons", nargs="+", choices=("frontends", "saturated", "paced", "sizes", "interference"))
+    parser.add_argument(
+        "comparisons", nargs="+", choices=("frontends", "saturated", "paced", "sizes", "interference", "start")
+    )
     parser.add_argument("--first-cpu", type=int, default=0, help="lowest CPU to use")
     parser.add_argument("--seconds", type=float, default=3, help="length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case")
@@ -240,6 +273,8 @@ def main() -> None:
             benchmark.compare_servers(
                 gateway, [Load(protocol, "served", size, 1) for size in (100, 4 << 20) for protocol in PROTOCOLS]
             )
+        if "start" in arguments.comparisons:
+            benchmark.measure_first_second(gateway["gateway"])
 
 
 if __name__ == "__main__":

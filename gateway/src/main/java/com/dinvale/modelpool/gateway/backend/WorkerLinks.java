@@ -118,7 +118,9 @@ final class WorkerLinks implements AutoCloseable {
 
         @Override
         public void onClosed(String cause) {
-            LOG.info("link to {} at {} closed: {}", workerId, address, cause);
+            if (linksById.containsKey(workerId)) {
+                LOG.info("link to {} at {} closed: {}", workerId, address, cause);
+            }
             WorkerConnection<ByteBuf> closed = connection;
             connection = null;
             if (closed != null) {

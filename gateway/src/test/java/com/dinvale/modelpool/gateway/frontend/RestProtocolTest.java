@@ -89,6 +89,21 @@ class RestProtocolTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "0, 3000", "1, 3000"})
+    void readsPlainAndEscapedStringsAtAnyOffset(int byteOrderMarkCount, int repeatCount) {
+        List<String> texts = new ArrayList<>();
+        for (int index = 0; index < repeatCount; index++) {
+            texts.addAll(List.of("", "é" + index, "\"" + index, index + "\\", "a\nb"));
+        }
+        JsonNode data = JsonMapper.shared().valueToTree(texts);
+        String json =
+                "\uFEFF".repeat(byteOrderMarkCount) + "{\"inputs\":[{\"name\":\"a\",\"datatype\":\"BYTES\",\"shape\":["
+                        + texts.size() + "],\"data\":" + data.toPrettyString() + "}]}";
+        assertThat(parseBody(fixture.postJson("echo", json)).at("/outputs/0/data"))
+                .isEqualTo(data);
+    }
+
     @Test
     void mixesBinaryAndJsonTensors() {
         String json = """

@@ -270,7 +270,7 @@ public final class JsonCodec extends RequestCodec {
         }
         for (Input input : inputs) {
             if (input.hasData) {
-                parseObject(body, parser -> convertData(parser, batch));
+                parseObject(body, parser -> convertData(parser, body, batch));
                 break;
             }
         }
@@ -304,7 +304,7 @@ public final class JsonCodec extends RequestCodec {
     }
 
     /** The second pass, over a structure that the first has validated. */
-    private void convertData(JsonParser parser, InputBatch batch) {
+    private void convertData(JsonParser parser, ByteBuf body, InputBatch batch) {
         int inputIndex = 0;
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
             while (key.equals("inputs") && parser.nextToken() != JsonToken.END_ARRAY) {
@@ -312,7 +312,7 @@ public final class JsonCodec extends RequestCodec {
                 for (String inputKey = readKey(parser); inputKey != null; inputKey = readKey(parser)) {
                     if (inputKey.equals("data") && input.dataType != null) {
                         input.convertedIndex = batch.getConversionBuffer().writerIndex();
-                        JsonElements.readArray(parser, input.name, input.dataType, batch);
+                        JsonElements.readArray(parser, body, input.name, input.dataType, batch);
                         input.convertedBytes = batch.getConversionBuffer().writerIndex() - input.convertedIndex;
                     }
                     parser.skipChildren();

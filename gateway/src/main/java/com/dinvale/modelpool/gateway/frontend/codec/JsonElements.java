@@ -8,14 +8,12 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -25,15 +23,15 @@ import tools.jackson.core.exc.JacksonIOException;
 final class JsonElements {
     private JsonElements() {}
 
-    /** Converts the flat or nested array at the parser's token into the conversion buffer of {@code batch}. */
-    static void readArray(JsonParser parser, String name, DataType dataType, InputBatch batch) {
+    /** Converts the flat or nested array at the parser's token in {@code body} into the conversion buffer of {@code batch}. */
+    static void readArray(JsonParser parser, ByteBuf body, String name, DataType dataType, InputBatch batch) {
         for (int depth = 1; depth > 0; ) {
             JsonToken token = parser.nextToken();
             if (token == JsonToken.START_ARRAY) {
                 depth++;
             } else if (token == JsonToken.END_ARRAY) {
                 depth--;
-            } else if (!readElement(parser, name, dataType, batch.getConversionBuffer())) {
+            } else if (!readElement(parser, body, name, dataType, batch.getConversionBuffer())) {
                 throw new InvalidInputException(
                         "'data' of input '" + name + "' has an element that is not of datatype " + dataType
                                 + ", at offset " + parser.currentTokenLocation().getByteOffset());
@@ -41,14 +39,15 @@ final class JsonElements {
         }
     }
 
-    private static boolean readElement(JsonParser parser, String name, DataType dataType, ByteBuf target) {
+    private static boolean readElement(
+            JsonParser parser, ByteBuf body, String name, DataType dataType, ByteBuf target) {
         JsonToken token = parser.currentToken();
         switch (dataType) {
             case BYTES -> {
                 if (token != JsonToken.VALUE_STRING) {
                     return false;
                 }
-                readText(parser, name, target);
+                readText(parser, body, name, target);
             }
             case BOOL -> {
                 if (!token.isBoolean()) {
@@ -77,24 +76,33 @@ final class JsonElements {
         return true;
     }
 
-    private static void readText(JsonParser parser, String name, ByteBuf target) {
+    private static void readText(JsonParser parser, ByteBuf body, String name, ByteBuf target) {
         int startIndex = target.writeIntLE(0).writerIndex();
         try {
-            if (target instanceof CompositeByteBuf) {
-                // Streams the text of a large body, so that it is never on the heap.
+            int quoteIndex = (int) parser.currentTokenLocation().getByteOffset();
+            int plainBytes = measurePlainText(body, quoteIndex);
+            if (plainBytes >= 0) {
+                target.writeBytes(body, quoteIndex + 1, plainBytes);
+            } else {
+                // Streams the text, so that a long one is never on the heap.
                 try (Writer writer = new OutputStreamWriter(new ByteBufOutputStream(target), UTF_8.newEncoder())) {
                     parser.readString(writer);
                 }
-            } else {
-                target.writeBytes(UTF_8.newEncoder()
-                        .encode(CharBuffer.wrap(
-                                parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength())));
             }
         } catch (IOException | JacksonIOException e) {
             throw new InvalidInputException(
                     "'data' of input '" + name + "' has a string with an unpaired surrogate", e);
         }
         target.setIntLE(startIndex - Integer.BYTES, target.writerIndex() - startIndex);
+    }
+
+    /** Returns the length of the string that opens at {@code quoteIndex}, or -1 unless its bytes are its UTF-8 text. */
+    private static int measurePlainText(ByteBuf body, int quoteIndex) {
+        if (quoteIndex < 0) {
+            return -1;
+        }
+        int endIndex = body.indexOf(quoteIndex + 1, body.writerIndex(), (byte) '"');
+        return body.indexOf(quoteIndex + 1, endIndex, (byte) '\\') < 0 ? endIndex - quoteIndex - 1 : -1;
     }
 
     private static boolean readFloatingPoint(JsonParser parser, String name, DataType dataType, ByteBuf target) {

@@ -55,7 +55,7 @@ class CodecPropertiesTest {
                 case FP32 -> data.writeIntLE(Float.floatToIntBits(Float.intBitsToFloat(random.nextInt())));
                 case FP64 -> data.writeLongLE(Double.doubleToLongBits(Double.longBitsToDouble(random.nextLong())));
                 case BYTES -> {
-                    byte[] text = (Character.toString(random.nextInt(0x800)) + "\"\\😀")
+                    byte[] text = (Character.toString(random.nextInt(0x800)) + (random.nextBoolean() ? "\"\\" : "😀"))
                             .repeat(random.nextInt(3))
                             .getBytes(UTF_8);
                     data.writeIntLE(text.length).writeBytes(text);
