@@ -36,7 +36,8 @@ public final class SlotScheduler<P> {
     private int sharedSlotCount;
     private int queueLength;
     private long queueBytes;
-    private boolean sweepScheduled;
+    private Scheduler.@Nullable Timer sweepTimer;
+    private long sweepNanos;
 
     public SlotScheduler(Scheduler scheduler, int slotCount) {
         this.scheduler = scheduler;
@@ -309,7 +310,7 @@ public final class SlotScheduler<P> {
         attempt.replica.queue.add(attempt);
         queueLength++;
         queueBytes += attempt.inputBytes;
-        scheduleSweep();
+        scheduleSweep(attempt);
     }
 
     private Attempt<P> dequeueAttempt(Attempt<P> attempt) {
@@ -327,15 +328,21 @@ public final class SlotScheduler<P> {
         }
     }
 
-    private void scheduleSweep() {
-        if (!sweepScheduled && queueLength > 0) {
-            sweepScheduled = true;
-            scheduler.schedule(EXPIRY_SWEEP_NANOS, this::refuseExpired);
+    /** Ensures a sweep soon after the attempt's deadline. Few attempts wait that long, so one timer serves them all. */
+    private void scheduleSweep(Attempt<P> attempt) {
+        long nowNanos = scheduler.getNanos();
+        long delayNanos = Math.max(EXPIRY_SWEEP_NANOS, attempt.dispatch.getDeadlineNanos() - nowNanos);
+        if (sweepTimer == null || sweepNanos - nowNanos - EXPIRY_SWEEP_NANOS > delayNanos) {
+            if (sweepTimer != null) {
+                sweepTimer.cancel();
+            }
+            sweepNanos = nowNanos + delayNanos;
+            sweepTimer = scheduler.schedule(delayNanos, this::refuseExpired);
         }
     }
 
     private void refuseExpired() {
-        sweepScheduled = false;
+        sweepTimer = null;
         if (queueLength == 0) {
             return;
         }
@@ -344,11 +351,12 @@ public final class SlotScheduler<P> {
             for (Attempt<P> attempt : List.copyOf(replica.queue)) {
                 if (attempt.isExpired(nowNanos)) {
                     dequeueAttempt(attempt).refuse(Refused.Cause.EXPIRED, 0);
+                } else {
+                    scheduleSweep(attempt);
                 }
             }
             checkDrained(replica);
         }
-        scheduleSweep();
     }
 
     private void fillSlot(Slot slot) {
