@@ -189,7 +189,10 @@ class PeerTransferTest {
             security.put(role, new Security(directory, false));
         }
         StoreNode store = new StoreNode(
-                fleet.createNode("tls-store", 0, security.get(NodeRole.STORE)), fleet.directory.resolve("token"), 0);
+                fleet.createNode("tls-store", 0, security.get(NodeRole.STORE)),
+                fleet.directory.resolve("token"),
+                0,
+                true);
         fleet.location = StoreLocation.parseLocation("https://127.0.0.1:" + store.getPort());
         try (ArtifactStore admin = ArtifactStore.openAsClient(
                         fleet.location, authority.getCertificateFile(), TransferFleet.TOKEN);

@@ -45,7 +45,7 @@ final class TransferFleet implements AutoCloseable {
 
     private StoreNode createStore(int port) {
         return new StoreNode(
-                createNode("store", port, Security.LOOPBACK), directory.resolve("token"), storeBytesPerSecond);
+                createNode("store", port, Security.LOOPBACK), directory.resolve("token"), storeBytesPerSecond, true);
     }
 
     NodeSettings createNode(String id, int port, Security security) {

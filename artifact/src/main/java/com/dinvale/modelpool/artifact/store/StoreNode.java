@@ -20,7 +20,7 @@ public final class StoreNode implements RunningNode {
     private final Transport.Listener listener;
 
     /** {@code bytesPerSecond} caps the content that all connections together are sent; 0 means no limit. */
-    public StoreNode(NodeSettings settings, Path tokenFile, long bytesPerSecond) {
+    public StoreNode(NodeSettings settings, Path tokenFile, long bytesPerSecond, boolean pacingEnabled) {
         SecretFiles.readToken(tokenFile);
         try {
             directory = new StoreDirectory(settings.dataDirectory());
@@ -33,14 +33,18 @@ public final class StoreNode implements RunningNode {
                         settings.getListenAddress(settings.httpPort()),
                         TlsCredentials.Usage.HTTP_SERVER,
                         MAX_CONNECTIONS,
-                        channel -> channel.pipeline()
-                                .addLast(new PacingHandler(channel))
-                                .addLast(
-                                        new HttpRequestDecoder(new HttpDecoderConfig()
-                                                .setMaxChunkSize(1 << 20)
-                                                .setMaxInitialLineLength(StoreRoutes.MAX_REQUEST_LINE_BYTES)),
-                                        new HttpResponseEncoder(),
-                                        new StoreConnection(routes, channel)));
+                        channel -> {
+                            if (pacingEnabled) {
+                                channel.pipeline().addLast(new PacingHandler(channel));
+                            }
+                            channel.pipeline()
+                                    .addLast(
+                                            new HttpRequestDecoder(new HttpDecoderConfig()
+                                                    .setMaxChunkSize(1 << 20)
+                                                    .setMaxInitialLineLength(StoreRoutes.MAX_REQUEST_LINE_BYTES)),
+                                            new HttpResponseEncoder(),
+                                            new StoreConnection(routes, channel));
+                        });
     }
 
     public int getPort() {

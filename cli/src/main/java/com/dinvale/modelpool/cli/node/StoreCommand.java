@@ -26,12 +26,18 @@ public final class StoreCommand extends NodeCommand {
             description = "Cap on the bytes per second that the store sends in all (default: 0, no cap).")
     long bytesPerSecond;
 
+    // Gains a few percent of throughput, and is off because the queue that then forms delays the readers' requests.
+    // Turn it
+    // on to compare: journal/transfer-pacing.md.
+    @Option(names = "--no-transfer-pacing", description = "Do not slow down transfers that raise the round-trip time.")
+    boolean pacingDisabled;
+
     public StoreCommand() {
         super(NodeRole.STORE);
     }
 
     @Override
     RunningNode startNode(NodeSettings settings) {
-        return new StoreNode(settings, tokenFile, bytesPerSecond);
+        return new StoreNode(settings, tokenFile, bytesPerSecond, !pacingDisabled);
     }
 }

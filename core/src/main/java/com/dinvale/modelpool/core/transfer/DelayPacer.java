@@ -10,7 +10,7 @@ package com.dinvale.modelpool.core.transfer;
  */
 public final class DelayPacer {
     public static final long MAX_BYTES_PER_SECOND = Integer.MAX_VALUE;
-    private static final double MIN_BYTES_PER_SECOND = 1e6;
+    private static final double MIN_BYTES_PER_SECOND = 4e6;
     private static final double INITIAL_BYTES_PER_SECOND = 32e6;
     private static final long MIN_SAMPLE_NANOS = 2_000_000;
     private static final long MAX_SAMPLE_NANOS = 100_000_000;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +56,15 @@ class DelayPacerTest {
         Result result = simulateLink(linkRate, baseSeconds, 0, 0);
         assertThat(result.utilization()).isGreaterThan(0.9);
         assertThat(result.meanQueueSeconds()).isLessThan(maxQueueSeconds);
+    }
+
+    @Test
+    void endlessDelayCannotStopATransfer() {
+        DelayPacer pacer = new DelayPacer();
+        pacer.recordRoundTrip(100_000);
+        for (int sample = 0; sample < 10_000; sample++) {
+            assertThat(pacer.updateRate(2_000_000, 40_000_000, 1 << 20)).isGreaterThanOrEqualTo(4_000_000);
+        }
     }
 
     @ParameterizedTest
