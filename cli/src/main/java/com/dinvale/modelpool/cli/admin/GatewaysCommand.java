@@ -25,7 +25,7 @@ public final class GatewaysCommand extends AdminCommand {
                 "link_address",
                 "connected",
                 "revision",
-                "quota_suspended",
+                "quota_suspended", "declared_stopped",
                 "silent_ms");
     }
 
@@ -45,7 +45,7 @@ public final class GatewaysCommand extends AdminCommand {
         @Option(
                 names = "--force",
                 description =
-                        "Confirm that its process has stopped. If it only is cut off, it may go on serving revoked digests.")
+                        "Declare that its process has stopped. It must stay stopped until it has left the list, which it does once the others have confirmed.")
         boolean force;
 
         @Override
@@ -55,7 +55,7 @@ public final class GatewaysCommand extends AdminCommand {
                     .requireSuccess();
             printResult(
                     result,
-                    "Removed " + id + " in revision " + result.path("revision").asLong() + ".");
+                    "Revision " + result.path("revision").asLong() + " declares " + id + " stopped. Keep it stopped until 'modelpool gateways' no longer lists it.");
         }
     }
 }

@@ -36,7 +36,8 @@ public final class MemberSupervisor implements AutoCloseable {
 
     private static final Duration WAITING_PERIOD = Duration.ofMillis(40);
     private static final Duration RUNNING_PERIOD = Duration.ofMillis(400);
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
+private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
 
     private final MemberStatus identity;
@@ -168,9 +169,11 @@ public final class MemberSupervisor implements AutoCloseable {
                     .setGroup(sealed.getSuccessor())
                     .setState(sealed.toBuilder().clearSuccessor())
                     .build());
-        } else if (running != null && !running.isAlive()) {
-            setWaitCause("the Raft server has failed; see the log");
-            stopMember();
+        } else if (running != null && !running.getFailure().isEmpty()) {
+waitCause = running.getFailure();
+LOG.error("restarting the Raft server: {}", waitCause);
+stopMember();
+LockSupport.parkNanos(RESTART_DELAY.toNanos());
         }
         long pollNanos = System.nanoTime();
         Map<String, MemberStatus> statuses = pollStatuses();
@@ -298,7 +301,8 @@ public final class MemberSupervisor implements AutoCloseable {
                         .setPhase(MemberStatus.Phase.DAMAGED)
                         .build();
             }
-            LockSupport.parkNanos(CALL_TIMEOUT.toNanos());
+            waitCause = "cannot start the Raft server: " + e;
+LockSupport.parkNanos(RESTART_DELAY.toNanos());
             throw e;
         }
         LOG.info(

@@ -26,6 +26,7 @@ final class PolicyStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private volatile ReplicatedState state;
+private volatile @Nullable Throwable logFailure;
 
     PolicyStateMachine(ControllerState initialState) {
         state = ReplicatedState.parseState(initialState);
@@ -85,8 +86,20 @@ final class PolicyStateMachine extends BaseStateMachine {
                         IOException.class);
     }
 
-    @Override
-    public void pause() {
+    /** After one failed write, Ratis fails every later one, but keeps running. */
+@Override
+public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+if (logFailure == null) {
+logFailure = cause;
+}
+}
+
+@Nullable Throwable findLogFailure() {
+return logFailure;
+}
+
+@Override
+public void pause() {
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }
