@@ -1,9 +1,8 @@
 package com.dinvale.modelpool.system;
 
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.client.admin.AdminReply;
@@ -16,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -166,34 +166,43 @@ class ControllerRecoveryTest {
     }
 
     @Test
-void memberWithAFullDiskSaysSoAndRecoversOnceThereIsRoom() throws IOException {
-String id = fixture.getOtherIds(fixture.findLeader()).getFirst();
-Path disk = fixture.getDataDirectory(id);
-Path small = Files.createDirectory(fixture.cluster.getCluster().getDirectory().resolve("small"));
-assumeTrue(CommandResult.runCommand(List.of("mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", small.toString())).exitStatus() == 0, "mounting needs root");
-fixture.killNodes(List.of(id));
-Directories.deleteDirectory(disk);
-Files.createSymbolicLink(disk, small);
-try {
-fixture.cluster.restartNode(id, false);
-assertThatIOException().isThrownBy(() -> Files.write(small.resolve("filler"), new byte[16 << 20]));
-// More than the preallocated rest of the open segment.
-fixture.cluster.applyPool("models: " + IntStream.range(0, 5000).mapToObj(index -> "{name: m" + index + ", approved_digests: [], quota: {rate: 0}, fallback: " + "x".repeat(250) + "}").toList());
-fixture.waitForCause(id, "cannot write the Raft log");
-writeNextValue();
+    void memberWithAFullDiskSaysSoAndRecoversOnceThereIsRoom() throws IOException {
+        String id = fixture.getOtherIds(fixture.findLeader()).getFirst();
+        Path disk = fixture.getDataDirectory(id);
+        Path small = Files.createDirectory(
+                fixture.cluster.getCluster().getDirectory().resolve("small"));
+        assumeTrue(
+                CommandResult.runCommand(List.of("mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", small.toString()))
+                                .exitStatus()
+                        == 0,
+                "mounting needs root");
+        fixture.killNodes(List.of(id));
+        Directories.deleteDirectory(disk);
+        Files.createSymbolicLink(disk, small);
+        try {
+            fixture.cluster.restartNode(id, false);
+            assertThatIOException().isThrownBy(() -> Files.write(small.resolve("filler"), new byte[16 << 20]));
+            // More than the preallocated rest of the open segment.
+            fixture.cluster.applyPool("models: "
+                    + IntStream.range(0, 5000)
+                            .mapToObj(index -> "{name: m" + index
+                                    + ", approved_digests: [], quota: {rate: 0}, fallback: " + "x".repeat(250) + "}")
+                            .toList());
+            fixture.waitForCause(id, "cannot write the Raft log");
+            writeNextValue();
 
-Files.delete(small.resolve("filler"));
-fixture.assertValueEverywhere(lastValue);
-} finally {
-fixture.killNodes(List.of(id));
-Files.delete(disk);
-CommandResult.runCommand(List.of("umount", small.toString())).requireSuccess();
-fixture.cluster.restartNode(id, false);
-}
-}
+            Files.delete(small.resolve("filler"));
+            fixture.assertValueEverywhere(lastValue);
+        } finally {
+            fixture.killNodes(List.of(id));
+            Files.delete(disk);
+            CommandResult.runCommand(List.of("umount", small.toString())).requireSuccess();
+            fixture.cluster.restartNode(id, false);
+        }
+    }
 
-@Test
-void tornWritesAndADamagedLogLoseNothing() throws IOException {
+    @Test
+    void tornWritesAndADamagedLogLoseNothing() throws IOException {
         fixture.killNodes(List.of(fixture.findLeader()));
         writeNextValue();
         List<String> stopped = fixture.getIds().stream()

@@ -25,7 +25,8 @@ public final class GatewaysCommand extends AdminCommand {
                 "link_address",
                 "connected",
                 "revision",
-                "quota_suspended", "declared_stopped",
+                "quota_suspended",
+                "declared_stopped",
                 "silent_ms");
     }
 
@@ -55,7 +56,8 @@ public final class GatewaysCommand extends AdminCommand {
                     .requireSuccess();
             printResult(
                     result,
-                    "Revision " + result.path("revision").asLong() + " declares " + id + " stopped. Keep it stopped until 'modelpool gateways' no longer lists it.");
+                    "Revision " + result.path("revision").asLong() + " declares " + id
+                            + " stopped. Keep it stopped until 'modelpool gateways' no longer lists it.");
         }
     }
 }

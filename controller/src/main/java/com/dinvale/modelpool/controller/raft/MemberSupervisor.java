@@ -37,7 +37,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private static final Duration WAITING_PERIOD = Duration.ofMillis(40);
     private static final Duration RUNNING_PERIOD = Duration.ofMillis(400);
     private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
-private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
 
     private final MemberStatus identity;
@@ -170,10 +170,10 @@ private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
                     .setState(sealed.toBuilder().clearSuccessor())
                     .build());
         } else if (running != null && !running.getFailure().isEmpty()) {
-waitCause = running.getFailure();
-LOG.error("restarting the Raft server: {}", waitCause);
-stopMember();
-LockSupport.parkNanos(RESTART_DELAY.toNanos());
+            waitCause = running.getFailure();
+            LOG.error("restarting the Raft server: {}", waitCause);
+            stopMember();
+            LockSupport.parkNanos(RESTART_DELAY.toNanos());
         }
         long pollNanos = System.nanoTime();
         Map<String, MemberStatus> statuses = pollStatuses();
@@ -302,7 +302,7 @@ LockSupport.parkNanos(RESTART_DELAY.toNanos());
                         .build();
             }
             waitCause = "cannot start the Raft server: " + e;
-LockSupport.parkNanos(RESTART_DELAY.toNanos());
+            LockSupport.parkNanos(RESTART_DELAY.toNanos());
             throw e;
         }
         LOG.info(

@@ -26,7 +26,7 @@ final class PolicyStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private volatile ReplicatedState state;
-private volatile @Nullable Throwable logFailure;
+    private volatile @Nullable Throwable logFailure;
 
     PolicyStateMachine(ControllerState initialState) {
         state = ReplicatedState.parseState(initialState);
@@ -87,19 +87,20 @@ private volatile @Nullable Throwable logFailure;
     }
 
     /** After one failed write, Ratis fails every later one, but keeps running. */
-@Override
-public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
-if (logFailure == null) {
-logFailure = cause;
-}
-}
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        if (logFailure == null) {
+            logFailure = cause;
+        }
+    }
 
-@Nullable Throwable findLogFailure() {
-return logFailure;
-}
+    @Nullable
+    Throwable findLogFailure() {
+        return logFailure;
+    }
 
-@Override
-public void pause() {
+    @Override
+    public void pause() {
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }

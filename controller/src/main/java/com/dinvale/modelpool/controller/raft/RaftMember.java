@@ -156,13 +156,13 @@ public final class RaftMember implements AutoCloseable {
     }
 
     /** Returns why the server must be restarted; empty if it works. */
-String getFailure() {
-Throwable cause = stateMachine.findLogFailure();
-if (cause != null) {
-return "cannot write the Raft log: " + cause;
-}
-return division.getInfo().isAlive() ? "" : "the Raft server has stopped";
-}
+    String getFailure() {
+        Throwable cause = stateMachine.findLogFailure();
+        if (cause != null) {
+            return "cannot write the Raft log: " + cause;
+        }
+        return division.getInfo().isAlive() ? "" : "the Raft server has stopped";
+    }
 
     /** Returns whether this member has applied an entry of its current term. */
     boolean isCaughtUp() {
