@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import com.dinvale.modelpool.api.proto.Policy;
 import java.util.*;
 
 /** Injects random faults, each of which ends after a random time, or when {@link #endFaults} is called. */
@@ -12,6 +13,7 @@ final class FaultInjector {
 
     private final World world;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
+    private final Set<Node> declaredStopped = new HashSet<>();
     long faultCount;
 
     FaultInjector(World world) {
@@ -75,7 +77,7 @@ final class FaultInjector {
             world.traceEvent(() -> "blocked " + restarted.id + " from all but the first " + stale.size() + " gateways");
             changeBlocks(stale, List.of(restarted), BOTH_DIRECTIONS, -1);
             changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, 1);
-            restarted.startProcess();
+            startNode(restarted);
             scheduleRepair(4 * World.SECOND, () -> changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, -1));
         });
     }
@@ -85,7 +87,21 @@ final class FaultInjector {
         if (node instanceof WorkerNode worker && world.drawChance(0.5)) {
             worker.wipeDisk();
         }
-        scheduleRepair(node::startProcess);
+        scheduleRepair(() -> startNode(node));
+    }
+
+    /** An operator keeps a gateway whose removal was forced stopped until that is fenced. */
+    private void startNode(Node node) {
+        Policy policy = world.log.getState().policy().getPolicy();
+        boolean removed = policy.getGatewaysList().stream()
+                        .noneMatch(member -> member.getId().equals(node.id))
+                && world.log.getState().message().getFencedRevision() > policy.getPreviousGatewaysRevision();
+        if (declaredStopped.contains(node) && !removed) {
+            scheduleRepair(100 * World.MILLISECOND, () -> startNode(node));
+        } else {
+            declaredStopped.remove(node);
+            node.startProcess();
+        }
     }
 
     private void pauseNode(Node node) {
@@ -101,8 +117,11 @@ final class FaultInjector {
             killNode(gateway);
             world.time.schedule(4500 * World.MILLISECOND, () -> {
                 Leader leader = world.log.getLeader();
-                if (leader != null && leader.process.node.isRunning() && gateway.getProcess() == null) {
-                    leader.forceRemoval(gateway.id);
+                if (leader != null
+                        && leader.process.node.isRunning()
+                        && gateway.getProcess() == null
+                        && leader.forceRemoval(gateway.id)) {
+                    declaredStopped.add(gateway);
                 }
             });
         });
@@ -149,6 +168,7 @@ final class FaultInjector {
     }
 
     void endFaults() {
+        declaredStopped.clear();
         while (!repairs.isEmpty()) {
             runRepair(repairs.iterator().next());
         }

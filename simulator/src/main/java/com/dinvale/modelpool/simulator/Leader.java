@@ -80,15 +80,17 @@ final class Leader implements PolicyLog {
         });
     }
 
-    /** Forces the removal of {@code gatewayId} if the API would allow it. */
-    void forceRemoval(String gatewayId) {
-        if (authority.listGateways().stream()
-                .anyMatch(gateway -> gateway.member().getId().equals(gatewayId) && gateway.isRemovable())) {
+    /** Forces the removal of {@code gatewayId}, and returns true, if the API would allow it. */
+    boolean forceRemoval(String gatewayId) {
+        boolean removable = authority.listGateways().stream()
+                .anyMatch(gateway -> gateway.member().getId().equals(gatewayId) && gateway.isRemovable());
+        if (removable) {
             updatePolicy(
                     "forced the removal of " + gatewayId,
                     policy -> LeaseAuthority.forceRemoval(policy, gatewayId),
                     _ -> {});
         }
+        return removable;
     }
 
     void openSession(ControlLink.Session session) {

@@ -51,6 +51,8 @@ public record QuotaExperiment(
         private final List<Long> refusalNanos = new ArrayList<>();
         private long offeredCount;
         private long centralRefusalCount;
+        private long staticRefusalCount;
+        private long demandRefusalCount;
         private long waitedCount;
         private long messageCount;
 
@@ -65,6 +67,16 @@ public record QuotaExperiment(
         /** Returns the percentage points by which the gateways refused more than the central bucket. */
         public double getExcessRefusalPoints() {
             return 100.0 * (refusalNanos.size() - centralRefusalCount) / offeredCount;
+        }
+
+        /** Returns the excess of equal, fixed shares without borrowing. */
+        public double getStaticExcessPoints() {
+            return 100.0 * (staticRefusalCount - centralRefusalCount) / offeredCount;
+        }
+
+        /** Returns the excess of ideal shares that follow demand, without borrowing. */
+        public double getDemandExcessPoints() {
+            return 100.0 * (demandRefusalCount - centralRefusalCount) / offeredCount;
         }
 
         public long getRefusalP99Nanos() {
@@ -100,6 +112,8 @@ public record QuotaExperiment(
 
         Result result = new Result();
         CentralBucket central = new CentralBucket(quotaRate, quotaBurst);
+        SplitBuckets staticShares = new SplitBuckets(gatewayCount, quotaRate, quotaBurst, false);
+        SplitBuckets demandShares = new SplitBuckets(gatewayCount, quotaRate, quotaBurst, true);
         long startNanos = world.getNanos();
         while (world.getNanos() < startNanos + durationSeconds * SECOND) {
             long arrivalNanos = world.getNanos();
@@ -109,6 +123,10 @@ public record QuotaExperiment(
             for (int index = 0; on && index < burstSize; index++) {
                 result.offeredCount++;
                 result.centralRefusalCount += central.takeToken(arrivalNanos) ? 0 : 1;
+                result.staticRefusalCount +=
+                        staticShares.takeToken(world.gateways.indexOf(gateway), arrivalNanos) ? 0 : 1;
+                result.demandRefusalCount +=
+                        demandShares.takeToken(world.gateways.indexOf(gateway), arrivalNanos) ? 0 : 1;
                 gateway.requestToken(MODEL, granted -> {
                     if (!granted) {
                         result.refusalNanos.add(world.getNanos() - arrivalNanos);

@@ -129,7 +129,7 @@ class GatewayPoolTest {
     }
 
     @Test
-    void forcedRemovalDoesNotShortenARunningWait() {
+    void forcedRemovalDoesNotShrinkTheBlockingSet() {
         startPool(3);
         GatewayNode stale = world.gateways.get(0);
         GatewayNode removed = world.gateways.get(1);
@@ -146,8 +146,11 @@ class GatewayPoolTest {
 
         world.time.advanceBy(3 * SECOND);
         assertThat(stale.hasLease()).isTrue();
+        world.time.advanceBy(10 * SECOND);
         assertThat(world.checker.acknowledgementCount).isEqualTo(1);
-        world.time.advanceBy(2 * SECOND);
+        stale.killProcess();
+        Objects.requireNonNull(world.log.getLeader()).forceRemoval(stale.id);
+        world.time.advanceBy(SECOND);
         assertThat(world.checker.acknowledgementCount).isEqualTo(2);
     }
 
@@ -188,6 +191,18 @@ class GatewayPoolTest {
         assertThat(world.gateways)
                 .map(gateway -> getQuotas(gateway).getOwnShare())
                 .containsExactly(0.0, 1.0 / 3, 1.0 / 3, 1.0 / 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void drainOfAnAggregatorRefusesNoRequest(int drainedIndex) {
+        startPool(4, operator.createModel(MODEL, 1000, 250));
+        GatewayNode loaded = world.gateways.get((drainedIndex + 1) % 4);
+        assertThat(offerRequests(loaded, 500, 2)).isEqualTo(1000);
+
+        world.gateways.get(drainedIndex).startDrain();
+        world.time.schedule(50 * MILLISECOND, world.gateways.get(drainedIndex)::killProcess);
+        assertThat(offerRequests(loaded, 500, 8)).isEqualTo(4000);
     }
 
     @Test

@@ -106,20 +106,30 @@ public final class SimulateCommand implements Callable<Integer> {
                     "--round-trip is " + roundTrip.toNanos() / 1e6 + " ms; expected 0.01 to 100 ms");
         }
         System.out.printf(
-                "%-30s %9s %9s %9s %12s %8s %10s%n",
-                "TRAFFIC", "OFFERED", "CENTRAL%", "EXCESS_PP", "REFUSAL_P99", "WAITED%", "MESSAGES/S");
+                "%-30s %9s %9s %9s %12s %8s %10s %10s %10s%n",
+                "TRAFFIC",
+                "OFFERED",
+                "CENTRAL%",
+                "EXCESS_PP",
+                "REFUSAL_P99",
+                "WAITED%",
+                "MESSAGES/S",
+                "STATIC_PP",
+                "DEMAND_PP");
         for (QuotaExperiment experiment : QuotaExperiment.STANDARD_SET) {
             QuotaExperiment.Result result = experiment.runExperiment(firstSeed, roundTrip.toNanos());
             System.out.printf(
                     Locale.ROOT,
-                    "%-30s %9d %9.3f %+9.3f %9.2f ms %8.2f %10d%n",
+                    "%-30s %9d %9.3f %+9.3f %9.2f ms %8.2f %10d %+10.3f %+10.3f%n",
                     experiment.name(),
                     result.getOfferedCount(),
                     result.getCentralRefusalPercent(),
                     result.getExcessRefusalPoints(),
                     result.getRefusalP99Nanos() / 1e6,
                     result.getWaitedPercent(),
-                    result.getMessageCount() / experiment.durationSeconds());
+                    result.getMessageCount() / experiment.durationSeconds(),
+                    result.getStaticExcessPoints(),
+                    result.getDemandExcessPoints());
         }
     }
 

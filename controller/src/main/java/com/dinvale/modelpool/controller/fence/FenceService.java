@@ -19,7 +19,13 @@ public final class FenceService implements LeaderService {
 
     /** One entry of {@code GET /v1/gateways}. */
     public record GatewayView(
-            String id, String linkAddress, boolean connected, long revision, boolean quotaSuspended, long silentMs) {}
+            String id,
+            String linkAddress,
+            boolean connected,
+            long revision,
+            boolean quotaSuspended,
+            boolean declaredStopped,
+            long silentMs) {}
 
     /** The body of {@code GET /v1/gateways}. */
     public record GatewayList(long revision, long fencedRevision, List<GatewayView> gateways) {}
@@ -58,6 +64,7 @@ public final class FenceService implements LeaderService {
                                 sessions.containsKey(state.member().getId()),
                                 state.appliedRevision(),
                                 state.member().getQuotaSuspended(),
+                                state.member().getDeclaredStopped(),
                                 state.silenceNanos() / 1_000_000))
                         .toList());
     }

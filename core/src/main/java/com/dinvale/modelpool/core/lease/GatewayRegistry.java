@@ -62,18 +62,20 @@ final class GatewayRegistry {
         }
     }
 
-    static Policy forceRemoval(Policy policy, String gatewayId) {
+    static Policy declareStopped(Policy policy, String gatewayId) {
         return policy.toBuilder()
                 .clearGateways()
-                .addAllGateways(excludeGateway(policy.getGatewaysList(), gatewayId))
+                .addAllGateways(markStopped(policy.getGatewaysList(), gatewayId))
                 .clearPreviousGateways()
-                .addAllPreviousGateways(excludeGateway(policy.getPreviousGatewaysList(), gatewayId))
+                .addAllPreviousGateways(markStopped(policy.getPreviousGatewaysList(), gatewayId))
                 .build();
     }
 
-    private static List<GatewayMember> excludeGateway(List<GatewayMember> members, String gatewayId) {
+    private static List<GatewayMember> markStopped(List<GatewayMember> members, String gatewayId) {
         return members.stream()
-                .filter(member -> !member.getId().equals(gatewayId))
+                .map(member -> member.getId().equals(gatewayId)
+                        ? member.toBuilder().setDeclaredStopped(true).build()
+                        : member)
                 .toList();
     }
 
@@ -120,13 +122,17 @@ final class GatewayRegistry {
         long liveCount = policy.getGatewaysList().stream()
                 .filter(member -> isLive(member.getId()))
                 .count();
-        boolean canFence = liveCount >= Quorums.getBlockingSize(policy.getGatewaysCount());
+        boolean canFence = liveCount >= Quorums.getBlockingSize(policy.getGatewaysCount())
+                || policy.getGatewaysList().stream()
+                        .allMatch(member -> member.getDeclaredStopped() || isLive(member.getId()));
         Map<String, GatewayMember> members = new TreeMap<>();
         for (GatewayMember member : policy.getGatewaysList()) {
             GatewayRecord record = records.get(member.getId());
             long silenceNanos = canFence ? getSilenceNanos(member.getId()) : 0;
-            if (silenceNanos
-                    < (record != null && record.latest.getDraining() ? DRAINED_REMOVAL_NANOS : REMOVAL_NANOS)) {
+            long removalNanos = member.getDeclaredStopped()
+                    ? LIVE_NANOS
+                    : record != null && record.latest.getDraining() ? DRAINED_REMOVAL_NANOS : REMOVAL_NANOS;
+            if (silenceNanos < removalNanos) {
                 members.put(
                         member.getId(),
                         silenceNanos < SUSPENSION_NANOS
@@ -155,7 +161,9 @@ final class GatewayRegistry {
         List<String> parts = new ArrayList<>();
         for (GatewayMember member : after) {
             GatewayMember previous = remaining.remove(member.getId());
-            if (previous == null || !previous.getLinkAddress().equals(member.getLinkAddress())) {
+            if (previous == null
+                    || previous.getDeclaredStopped() != member.getDeclaredStopped()
+                    || !previous.getLinkAddress().equals(member.getLinkAddress())) {
                 parts.add("registered " + member.getId());
             } else if (!previous.equals(member)) {
                 parts.add((member.getQuotaSuspended() ? "suspended" : "restored") + " the quota share of "

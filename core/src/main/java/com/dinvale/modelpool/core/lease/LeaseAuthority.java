@@ -102,9 +102,12 @@ public final class LeaseAuthority {
                 .toList();
     }
 
-    /** Removes a gateway from both sets, so that no fence waits for it. Safe only if its process has stopped. */
+    /**
+     * Declares a gateway stopped, so that no fence waits for it once all others have confirmed, and it is removed. Safe
+     * only if its process stays stopped until {@link #listGateways} no longer lists it.
+     */
     public static Policy forceRemoval(Policy policy, String gatewayId) {
-        return GatewayRegistry.forceRemoval(policy, gatewayId);
+        return GatewayRegistry.declareStopped(policy, gatewayId);
     }
 
     /** Answers the renewals that have arrived with one linearizable read, which starts after all of them. */

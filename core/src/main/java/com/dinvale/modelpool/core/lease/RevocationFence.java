@@ -24,10 +24,6 @@ final class RevocationFence {
     private long provenRevision;
     private long lastProbeNanos;
     private boolean committing;
-    private Policy checkedPolicy = Policy.getDefaultInstance();
-
-    /** A gateway whose removal was forced may have confirmed leases until then, so no wait starts earlier. */
-    private long forcedRemovalNanos;
 
     RevocationFence(
             PolicyLog log,
@@ -55,13 +51,7 @@ final class RevocationFence {
 
     /** Checks the targets against the probe sent at {@code probeNanos}, and probes again if that could complete one. */
     void advanceFence(long probeNanos) {
-        Policy policy = log.getPolicy();
-        if (policy.getPreviousGatewaysRevision() == checkedPolicy.getPreviousGatewaysRevision()
-                && (policy.getGatewaysCount() < checkedPolicy.getGatewaysCount()
-                        || policy.getPreviousGatewaysCount() < checkedPolicy.getPreviousGatewaysCount())) {
-            forcedRemovalNanos = clock.getNanos();
-        }
-        checkedPolicy = policy;
+
         for (long revision : targetRevisions.descendingSet()) {
             if (isFenced(revision, probeNanos, probeNanos)) {
                 provenRevision = revision;
@@ -103,13 +93,16 @@ final class RevocationFence {
         int waitedCount = 0;
         for (GatewayMember member : members) {
             GatewayRecord record = records.get(member.getId());
-            if (record != null && record.probedNanos >= minProbedNanos) {
+            if (member.getDeclaredStopped()
+                    && (record == null || atNanos - record.lastHeardNanos > LeaseTiming.LEASE_NANOS)) {
+                // It cannot serve, but it does not shrink the blocking set: stale gateways still count it as a voter.
+                appliedCount++;
+            } else if (record != null && record.probedNanos >= minProbedNanos) {
                 long appliedNanos = record.getAppliedNanos(revision);
                 // The process at the registered address may be paused rather than gone, so its lease must run out.
                 boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
                 appliedCount += sameAddress && appliedNanos <= atNanos ? 1 : 0;
-                waitedCount +=
-                        Math.max(appliedNanos, forcedRemovalNanos) <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
+                waitedCount += appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
             }
         }
         return appliedCount == members.size() || waitedCount >= Quorums.getBlockingSize(members.size());

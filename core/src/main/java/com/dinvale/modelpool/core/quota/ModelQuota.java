@@ -74,7 +74,7 @@ final class ModelQuota {
             grantToken(callback, nowNanos);
         } else if (aggregate == null
                 ? manager.getSessions().isEmpty()
-                : direct && !aggregate.isCollecting() && !borrower.hasWaiters()) {
+                : direct && aggregate.isComplete() && !borrower.hasWaiters()) {
             if (aggregate != null) {
                 aggregate.recordLocalRequest(false, nowNanos);
             }
@@ -93,7 +93,8 @@ final class ModelQuota {
 
     /** A bucket with a small share overestimates the wait, so the estimate is limited to one token of the whole quota. */
     void denyToken(TokenCallback callback, long emptyNanos) {
-        callback.onTokenDenied(Math.min(emptyNanos, (long) (1e9 / policy.getQuotaRate())));
+        callback.onTokenDenied(
+                Math.min(emptyNanos, (long) Math.min(TokenBucket.MAX_WAIT_NANOS, 1e9 / policy.getQuotaRate())));
     }
 
     /** Returns the gateway to ask for tokens; null stands for this one. */

@@ -95,6 +95,7 @@ public final class QuotaManager {
 
     public void startDrain() {
         draining = true;
+        List.copyOf(aggregatedModels).forEach(this::maintainAggregate);
     }
 
     /** {@code fillNewModels} says that no earlier incarnation knew the new models, so their buckets may start full. */
@@ -279,6 +280,12 @@ public final class QuotaManager {
 
     void addAggregatedModel(ModelQuota model) {
         aggregatedModels.add(model);
+    }
+
+    void maintainAggregate(ModelQuota model) {
+        if (aggregatedModels.contains(model) && !model.maintainAggregate(expireShares())) {
+            aggregatedModels.remove(model);
+        }
     }
 
     void countWaitedRequest() {

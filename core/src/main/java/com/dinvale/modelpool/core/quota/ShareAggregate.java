@@ -67,17 +67,21 @@ final class ShareAggregate {
         return share;
     }
 
-    /** Whether the first loans are still on their way. */
-    boolean isCollecting() {
-        return collecting;
+    /** Whether the first loans have arrived and the shares are not about to go back. */
+    boolean isComplete() {
+        return !collecting && !closing;
     }
 
     boolean isOverloaded() {
         return overloadedWindowCount >= SUSTAINED_WINDOW_COUNT;
     }
 
+    /** Stops granting. The shares go back as soon as the granted tokens are accounted for. */
     void startClosing() {
         closing = true;
+        if (escrowCount == 0) {
+            manager.getClock().schedule(0, () -> manager.maintainAggregate(model));
+        }
     }
 
     boolean removeLender(PeerSession lender) {
@@ -132,15 +136,27 @@ final class ShareAggregate {
         double maxDebt = bucket.getTokens(nowNanos)
                 + Math.max(model.getBurst(), model.getPolicy().getQuotaRate());
         bucket.addTokens(refundCount - Math.min(request.getDebtCount(), maxDebt), nowNanos);
+        if (closing) {
+            startClosing();
+        }
         if (request.getRequestId() == 0) {
             return;
         }
+        if (closing) {
+            model.sendReply(
+                    peer,
+                    TokenReply.newBuilder()
+                            .setRequestId(request.getRequestId())
+                            .setExpiredCount(request.getHeldCount())
+                            .setClosing(true)
+                            .build(),
+                    nowNanos);
+            return;
+        }
 
-        int grantedCount = closing ? 0 : bucket.takeTokens(request.getWaitingCount(), nowNanos);
-        grantedCount += closing
-                ? 0
-                : bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(nowNanos)), nowNanos);
-        setEscrow(account, closing ? account.escrowCount : heldCount + grantedCount, nowNanos);
+        int grantedCount = bucket.takeTokens(request.getWaitingCount(), nowNanos);
+        grantedCount += bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(nowNanos)), nowNanos);
+        setEscrow(account, heldCount + grantedCount, nowNanos);
         account.escrowExpiryNanos = nowNanos + QuotaTiming.ESCROW_NANOS;
 
         boolean inDebt = bucket.getTokens(nowNanos) < 0;

@@ -230,7 +230,7 @@ final class TokenBorrower {
             tokenCount--;
             model.grantToken(waiters.remove(), nowNanos);
         }
-        if (tokenCount > 0 || reply.getNotAggregating()) {
+        if (tokenCount > 0 || reply.getNotAggregating() || reply.getClosing()) {
             // The tokens came too late, or the aggregator has changed: ask again, up to the timeout.
             denyWaiters(nowNanos - firstWaitNanos < REPLY_TIMEOUT_NANOS ? 0 : waiters.size());
         } else {

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.core.quota;
 
 /** A token bucket whose limits can change. It starts empty, and debt can make its balance negative. */
 final class TokenBucket {
-    private static final long MAX_WAIT_NANOS = 3_600_000_000_000L;
+    static final long MAX_WAIT_NANOS = 3_600_000_000_000L;
 
     /** Shares such as 1/3 do not add up to exactly 1 in floating point. */
     private static final double EPSILON = 1e-9;
