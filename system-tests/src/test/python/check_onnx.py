@@ -3,6 +3,8 @@
 Usage: check_onnx.py create DIRECTORY, or check_onnx.py check DIRECTORY HTTP_ADDRESS GRPC_ADDRESS.
 """
 
+import http.client
+import json
 import sys
 from pathlib import Path
 from typing import Any
@@ -18,11 +20,12 @@ from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
 Tensors = dict[str, NDArray[Any]]
 INPUT_TYPES = ["BOOL", "UINT8", "INT8", "INT16", "INT32", "INT64", "FLOAT16", "FLOAT", "DOUBLE", "STRING"]
+TEXTS = ["", "reçu 請求書", "\U0001f9fe"]
 OUTPUT_ONLY_TYPES = ["UINT16", "UINT32", "UINT64"]
 
 
 def save_graph(graph: onnx.GraphProto, directory: Path) -> None:
-    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
+    model = helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid("", 19)])
     onnx.save(model, directory / f"{graph.name}.onnx")
 
 
@@ -35,7 +38,16 @@ def create_models(directory: Path) -> None:
     nodes += [helper.make_node("Cast", ["UINT8"], [f"out_{n}"], to=getattr(TensorProto, n)) for n in OUTPUT_ONLY_TYPES]
     inputs = [describe_matrix(name, name) for name in INPUT_TYPES]
     outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES + OUTPUT_ONLY_TYPES]
-    save_graph(helper.make_graph(nodes, "datatypes", inputs, outputs), directory)
+    # Shows the bytes that operators see, which a mere round trip would not.
+    constant = helper.make_tensor("texts", TensorProto.STRING, [3], [text.encode() for text in TEXTS])
+    nodes.append(helper.make_node("Equal", ["STRING", "texts"], ["matches"]))
+    outputs.append(describe_matrix("matches", "BOOL"))
+    save_graph(helper.make_graph(nodes, "datatypes", inputs, outputs, [constant]), directory)
+
+    nodes = [helper.make_node("Cast", ["value"], ["wide"], to=TensorProto.FLOAT)]
+    nodes.append(helper.make_node("Transpose", ["value"], ["narrow"]))
+    outputs = [describe_matrix("wide", "FLOAT"), describe_matrix("narrow", "BFLOAT16")]
+    save_graph(helper.make_graph(nodes, "bfloat", [describe_matrix("value", "BFLOAT16")], outputs), directory)
 
     # Fills a matrix of the requested shape and squares it, which takes memory and time.
     one = numpy_helper.from_array(np.ones(1, np.float32))
@@ -84,12 +96,25 @@ def expect_error(protocol: Any, client: Any, model: str, tensors: Tensors, *frag
 def create_matrices(row_count: int) -> Tensors:
     values = np.random.default_rng(2).integers(100, size=(row_count, 3))
     tensors = {n: values.astype(helper.tensor_dtype_to_np_dtype(getattr(TensorProto, n))) for n in INPUT_TYPES}
-    tensors["STRING"] = np.array([["", "reçu 請求書", "\U0001f9fe"], ["a", "b", "c"]], dtype=object)[:row_count]
+    tensors["STRING"] = np.array([TEXTS, ["a", "b", "c"]], dtype=object)[:row_count]
     return tensors
 
 
+def check_bfloat(http_address: str) -> None:
+    """Sends raw bytes, because numpy has no bfloat16."""
+    values = np.array([1.5, -2.25], np.float32)
+    narrow = (values.view(np.uint32) >> 16).astype(np.uint16).tobytes()
+    tensor = {"name": "value", "datatype": "BF16", "shape": [1, 2], "parameters": {"binary_data_size": len(narrow)}}
+    header = json.dumps({"inputs": [tensor], "parameters": {"binary_data_output": True}}).encode()
+    connection = http.client.HTTPConnection(http_address)
+    headers = {"Inference-Header-Content-Length": str(len(header))}
+    connection.request("POST", "/v2/models/bfloat/infer", header + narrow, headers)
+    body = connection.getresponse().read()
+    assert body.endswith(values.tobytes() + narrow), body
+
+
 def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
-    onnxruntime.disable_telemetry_events()
+    check_bfloat(http_address)
     features = np.random.default_rng(3).normal(scale=3, size=(5000, 4)).astype(np.float32)
     for protocol, address in [(tritonclient.http, http_address), (tritonclient.grpc, grpc_address)]:
         client = protocol.InferenceServerClient(address)

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** ONNX models through unmodified tritonclient. Needs a {@code python} with onnx, onnxruntime and tritonclient. */
 class OnnxRuntimeTest {
-    private static final List<String> MODELS = List.of("classifier", "datatypes", "greedy");
+    private static final List<String> MODELS = List.of("classifier", "datatypes", "bfloat", "greedy");
 
     private static String runPython(String script, String... arguments) {
         List<String> command = new ArrayList<>(List.of(
@@ -32,7 +32,7 @@ class OnnxRuntimeTest {
                 directory.resolve("classifier.onnx").toString());
         runPython(script, "create", directory.toString());
         try (TestCluster cluster = new TestCluster(
-                directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, 3))) {
+                directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, 4))) {
             StringBuilder pool = new StringBuilder("models:\n");
             for (String model : MODELS) {
                 pool.append("""

@@ -83,6 +83,7 @@ public final class WorkerNode implements RunningNode {
 
         CpuIsolation isolation = new CpuIsolation(
                 settings.isolation(), settings.slotCount(), node.id().hashCode());
+        isolation.registerCompilerThreads();
         artifacts = new WorkerArtifacts(
                 node,
                 settings.transfer(),

@@ -4,6 +4,8 @@ import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ThreadIds;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
@@ -70,13 +72,29 @@ public final class CpuIsolation {
     /** Makes the calling thread a loader, which fetches or hashes artifacts. */
     public void registerLoaderThread() {
         try {
-            int threadId = ThreadIds.getCurrent();
-            loaderThreadIds.add(threadId);
-            setPriority(threadId, false);
-            bindThread(threadId, loaderSlots);
+            addLoaderThread(ThreadIds.getCurrent());
         } catch (IOException e) {
             LOG.warn("cannot lower the priority of a loader thread: {}", e.toString());
         }
+    }
+
+    /** Treats the worker's own JIT compiler threads as loaders, because one compilation can take 100 ms. */
+    public void registerCompilerThreads() {
+        visitThreads(ProcessHandle.current().pid(), threadId -> {
+            try {
+                if (Files.readString(Path.of("/proc/self/task/" + threadId + "/comm")).contains(" Compiler")) {
+                    addLoaderThread(threadId);
+                }
+            } catch (IOException e) {
+                LOG.debug("thread {} has exited", threadId, e);
+            }
+        });
+    }
+
+    private void addLoaderThread(int threadId) {
+        loaderThreadIds.add(threadId);
+        setPriority(threadId, false);
+        bindThread(threadId, loaderSlots);
     }
 
     void setLoaderSlots(BitSet slots) {
