@@ -39,9 +39,10 @@ def create_models(directory: Path) -> None:
     inputs = [describe_matrix(name, name) for name in INPUT_TYPES]
     outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES + OUTPUT_ONLY_TYPES]
     # Shows the bytes that operators see, which a mere round trip would not.
-    constant = helper.make_tensor("texts", TensorProto.STRING, [3], [text.encode() for text in TEXTS])
+    constant = helper.make_tensor("texts", TensorProto.STRING, [1, 3], [text.encode() for text in TEXTS])
     nodes.append(helper.make_node("Equal", ["STRING", "texts"], ["matches"]))
-    outputs.append(describe_matrix("matches", "BOOL"))
+    nodes.append(helper.make_node("Concat", ["STRING", "texts"], ["joined"], axis=0))
+    outputs += [describe_matrix("matches", "BOOL"), describe_matrix("joined", "STRING")]
     save_graph(helper.make_graph(nodes, "datatypes", inputs, outputs, [constant]), directory)
 
     nodes = [helper.make_node("Cast", ["value"], ["wide"], to=TensorProto.FLOAT)]

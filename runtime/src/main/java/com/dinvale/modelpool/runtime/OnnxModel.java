@@ -24,6 +24,8 @@ import java.util.Map;
 
 /** An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. */
 final class OnnxModel implements Model {
+    static final String LIBRARY_NAME = "libonnxruntime.so";
+
     private final OrtEnvironment environment;
     private final OrtSession session;
     private final Signature signature;
@@ -58,7 +60,7 @@ final class OnnxModel implements Model {
      */
     static void loadLibraries() throws IOException {
         String platform = System.getProperty("os.arch").equals("amd64") ? "linux-x64" : "linux-aarch64";
-        for (String name : List.of("libonnxruntime.so", "libonnxruntime4j_jni.so")) {
+        for (String name : List.of(LIBRARY_NAME, "libonnxruntime4j_jni.so")) {
             if (!Files.exists(Path.of(name))) {
                 String resource = "/ai/onnxruntime/native/" + platform + "/" + name;
                 Path partial = Files.createTempFile(Path.of(""), name, ".partial");

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import ai.onnxruntime.NodeInfo;
 import ai.onnxruntime.OnnxJavaType;
 import ai.onnxruntime.OnnxTensor;
@@ -14,8 +12,6 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.CharacterCodingException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -62,7 +58,7 @@ final class OnnxTensors {
     /** The result uses memory of {@code arena}, because kernels need an alignment that a frame does not have. */
     static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
         if (input.getDataType() == DataType.BYTES) {
-            return OnnxTensor.createTensor(environment, decodeStrings(input), input.getShape());
+            return OnnxStrings.createInput(environment, input, arena);
         }
         ByteBuffer aligned = arena.allocate(Math.max(1, input.getByteCount()), ALIGNMENT_BYTES)
                 .asByteBuffer()
@@ -79,49 +75,12 @@ final class OnnxTensors {
         return OnnxTensor.createTensor(environment, aligned, input.getShape(), type);
     }
 
-    private static String[] decodeStrings(Tensor input) {
-        String[] strings = new String[Tensor.countElements(input.getName(), input.getShape())];
-        ByteBuffer data = input.getData();
-        for (int index = 0; index < strings.length; index++) {
-            int byteCount = data.getInt();
-            try {
-                strings[index] = UTF_8.newDecoder()
-                        .decode(data.slice(data.position(), byteCount))
-                        .toString();
-            } catch (CharacterCodingException e) {
-                throw new InvalidInputException(
-                        "element " + index + " of input '" + input.getName() + "' is not UTF-8", e);
-            }
-            data.position(data.position() + byteCount);
-        }
-        return strings;
-    }
-
-    static Tensor readOutput(String name, OnnxTensor output) throws OrtException {
+    static Tensor readOutput(String name, OnnxTensor output) {
         DataType dataType = getDataType(name, output.getInfo());
         return new Tensor(
                 name,
                 dataType,
                 output.getInfo().getShape(),
-                dataType == DataType.BYTES ? encodeStrings(output.getValue()) : output.getByteBuffer());
-    }
-
-    private static ByteBuffer encodeStrings(Object value) {
-        List<byte[]> elements = new ArrayList<>();
-        collectStrings(value, elements);
-        ByteBuffer data = ByteBuffer.allocate(elements.stream()
-                        .mapToInt(element -> Integer.BYTES + element.length)
-                        .sum())
-                .order(ByteOrder.LITTLE_ENDIAN);
-        elements.forEach(element -> data.putInt(element.length).put(element));
-        return data.flip();
-    }
-
-    private static void collectStrings(Object value, List<byte[]> elements) {
-        if (value instanceof Object[] array) {
-            Arrays.stream(array).forEach(element -> collectStrings(element, elements));
-        } else {
-            elements.add(((String) value).getBytes(UTF_8));
-        }
+                dataType == DataType.BYTES ? OnnxStrings.readOutput(output) : output.getByteBuffer());
     }
 }

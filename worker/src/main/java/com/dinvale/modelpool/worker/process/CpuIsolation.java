@@ -82,7 +82,8 @@ public final class CpuIsolation {
     public void registerCompilerThreads() {
         visitThreads(ProcessHandle.current().pid(), threadId -> {
             try {
-                if (Files.readString(Path.of("/proc/self/task/" + threadId + "/comm")).contains(" Compiler")) {
+                if (Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
+                        .contains(" Compiler")) {
                     addLoaderThread(threadId);
                 }
             } catch (IOException e) {

@@ -17,7 +17,8 @@ class ProcessWatchdogTest {
     void requestIsHungAfterTheLongestOfItsThreeLimits(long serviceMillis, long deadlineMillis, long hungTick) {
         watchdog.recordServiceTime(serviceMillis * 1_000_000);
 
-        assertThat(watchdog.checkRequest(hungTick - 1, deadlineMillis * 1_000_000)).isNull();
+        assertThat(watchdog.checkRequest(hungTick - 1, deadlineMillis * 1_000_000))
+                .isNull();
         assertThat(watchdog.checkRequest(hungTick, deadlineMillis * 1_000_000).kind())
                 .isEqualTo(ReplicaFailure.Kind.HUNG);
     }
@@ -25,7 +26,8 @@ class ProcessWatchdogTest {
     @Test
     void shortStopsDoNotAddUp() {
         for (int tick = 0; tick < 30; tick++) {
-            assertThat(watchdog.checkSample(new ProcessSample(tick % 3 != 0, 0), 0)).isNull();
+            assertThat(watchdog.checkSample(new ProcessSample(tick % 3 != 0, 0), 0))
+                    .isNull();
         }
         assertThat(watchdog.checkSample(new ProcessSample(true, 0), 0).kind()).isEqualTo(ReplicaFailure.Kind.HUNG);
     }
@@ -35,7 +37,8 @@ class ProcessWatchdogTest {
         watchdog.setBaseResidentBytes(40 * MEBIBYTE);
         ProcessSample large = new ProcessSample(false, 106 * MEBIBYTE);
 
-        assertThat(watchdog.checkSample(new ProcessSample(false, 105 * MEBIBYTE), 0)).isNull();
+        assertThat(watchdog.checkSample(new ProcessSample(false, 105 * MEBIBYTE), 0))
+                .isNull();
         assertThat(watchdog.checkSample(large, MEBIBYTE)).isNull();
         assertThat(watchdog.checkSample(large, 0).message()).isEqualTo("the model uses 66MiB, but its memory is 1MiB");
     }

@@ -1,0 +1,154 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ai.onnxruntime.OnnxTensor;
+import ai.onnxruntime.OnnxTensorLike;
+import ai.onnxruntime.OrtEnvironment;
+import ai.onnxruntime.OrtException;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Moves the contents of string tensors through ONNX Runtime's C API. Its Java API uses JNI's modified UTF-8, so a model
+ * would see, and return, wrong bytes for every character above U+FFFF.
+ */
+@SuppressWarnings("restricted")
+final class OnnxStrings {
+    // Indexes in struct OrtApi, to which later versions only append.
+    private static final int FILL_STRING_TENSOR = 52;
+    private static final int GET_STRING_TENSOR_DATA_LENGTH = 53;
+    private static final int GET_STRING_TENSOR_CONTENT = 54;
+    private static final int API_VERSION = 1;
+
+    private static final MethodHandle CALL = Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final long API = findApi();
+    private static final Method GET_NATIVE_HANDLE = findHandleGetter();
+
+    private OnnxStrings() {}
+
+    static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
+        int elementCount = Tensor.countElements(input.getName(), input.getShape());
+        MemorySegment pointers = arena.allocate(ADDRESS, elementCount);
+        // Each element loses its 4-byte length and gains a terminating NUL.
+        MemorySegment texts = arena.allocate(input.getByteCount());
+        ByteBuffer target = texts.asByteBuffer();
+        ByteBuffer source = input.getData();
+        for (int index = 0; index < elementCount; index++) {
+            int byteCount = source.getInt();
+            ByteBuffer element = source.slice(source.position(), byteCount);
+            source.position(source.position() + byteCount);
+            if (!isText(element)) {
+                throw new InvalidInputException(
+                        "element " + index + " of input '" + input.getName() + "' is not UTF-8 text without NUL");
+            }
+            pointers.setAtIndex(JAVA_LONG, index, texts.address() + target.position());
+            target.put(element).put((byte) 0);
+        }
+        String[] placeholders = new String[elementCount];
+        Arrays.fill(placeholders, "");
+        OnnxTensor tensor = OnnxTensor.createTensor(environment, placeholders, input.getShape());
+        callApi(FILL_STRING_TENSOR, tensor, pointers.address(), elementCount, 0, 0);
+        return tensor;
+    }
+
+    private static boolean isText(ByteBuffer element) {
+        try {
+            return UTF_8.newDecoder().decode(element.duplicate()).chars().noneMatch(character -> character == 0);
+        } catch (CharacterCodingException e) {
+            return false;
+        }
+    }
+
+    /** Returns the elements in the protocol's encoding. */
+    static ByteBuffer readOutput(OnnxTensor output) {
+        int elementCount = Math.toIntExact(output.getInfo().getNumElements());
+        try (Arena arena = Arena.ofConfined()) {
+            // One offset per element, and then the total length.
+            MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
+            callApi(
+                    GET_STRING_TENSOR_DATA_LENGTH,
+                    output,
+                    offsets.address() + (long) Long.BYTES * elementCount,
+                    0,
+                    0,
+                    0);
+            MemorySegment texts = arena.allocate(offsets.getAtIndex(JAVA_LONG, elementCount));
+            callApi(
+                    GET_STRING_TENSOR_CONTENT,
+                    output,
+                    texts.address(),
+                    texts.byteSize(),
+                    offsets.address(),
+                    elementCount);
+            ByteBuffer data = ByteBuffer.allocate(
+                            Math.toIntExact(texts.byteSize() + (long) Integer.BYTES * elementCount))
+                    .order(ByteOrder.LITTLE_ENDIAN);
+            for (int index = 0; index < elementCount; index++) {
+                long offset = offsets.getAtIndex(JAVA_LONG, index);
+                int byteCount = (int) (offsets.getAtIndex(JAVA_LONG, index + 1L) - offset);
+                data.putInt(byteCount).put(texts.asSlice(offset, byteCount).asByteBuffer());
+            }
+            return data.flip();
+        }
+    }
+
+    private static long findApi() {
+        MemorySegment getApiBase = SymbolLookup.libraryLookup(
+                        Path.of(OnnxModel.LIBRARY_NAME).toAbsolutePath(), Arena.global())
+                .findOrThrow("OrtGetApiBase");
+        return callFunction(readFunction(callFunction(getApiBase, 0, 0, 0, 0, 0), 0), API_VERSION, 0, 0, 0, 0);
+    }
+
+    private static Method findHandleGetter() {
+        try {
+            Method getter = OnnxTensorLike.class.getDeclaredMethod("getNativeHandle");
+            getter.setAccessible(true);
+            return getter;
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError("this version of ONNX Runtime has no OnnxTensorLike.getNativeHandle", e);
+        }
+    }
+
+    private static MemorySegment readFunction(long table, int index) {
+        return MemorySegment.ofAddress(table)
+                .reinterpret((index + 1) * ADDRESS.byteSize())
+                .getAtIndex(ADDRESS, index);
+    }
+
+    private static void callApi(int index, OnnxTensor tensor, long first, long second, long third, long fourth) {
+        try {
+            long value = (Long) GET_NATIVE_HANDLE.invoke(tensor);
+            if (callFunction(readFunction(API, index), value, first, second, third, fourth) != 0) {
+                throw new OperationFailedException("function " + index + " of OrtApi failed on a string tensor");
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read the native handle of a tensor", e);
+        }
+    }
+
+    private static long callFunction(
+            MemorySegment function, long handle, long first, long second, long third, long fourth) {
+        try {
+            return (long) CALL.invokeExact(function, handle, first, second, third, fourth);
+        } catch (Throwable e) {
+            throw new AssertionError("a native call cannot throw", e);
+        }
+    }
+}
