@@ -1,0 +1,34 @@
+# Keeping other work off a critical model's CPU
+
+A receipt burns 30 ms on a two-core worker that also runs invoices, hashes 2 GiB artifacts and starts JVMs. Without isolation its time doubles. The same code must also be right when 400 workers share one set of CPUs.
+
+## Measurement
+
+`CpuIsolationBenchmark` (in the worker's tests) runs on two CPUs under `taskset`. It times 100 critical requests alone, and then 400 while a bulk model saturates the shared slot and a loader hashes and loads 2 GiB without a break. There were three runs of each row, on a virtual machine that other work was using: alone, p99 ranged from 34 to 42 ms, and p50 was 32 ms.
+
+| Mechanism | Busy p50, ms | Busy p99, ms | Bulk requests/s | Hash and load, s |
+|---|---|---|---|---|
+| None | 59.9, 60.6, 60.7 | 80.7, 86.2, 82.8 | 7.3 to 7.8 | 2.2 to 4.3 |
+| Nice 10 | 35.2, 35.0, 34.9 | 41.8, 41.1, 42.8 | 5.3 to 7.1 | 2.0 to 6.7 |
+| Nice 10, 4 ms slice | 34.9, 34.8, 35.0 | 39.0, 41.1, 41.0 | 3.5 to 6.5 | 1.8 to 5.2 |
+| `SCHED_IDLE` | 31.4, 31.4, 31.3 | 37.2, 37.8, 37.3 | 4.8 to 5.3 | 2.9 to 4.4 |
+| Affinity, nice 10 | 31.3, 31.5, 31.4 | 39.8, 42.5, 40.7 | 4.6 to 4.7 | 4.0 to 4.7 |
+| Affinity, nice 10, 4 ms slice (**default**) | 31.4, 31.3, 31.3 | 38.3, 40.1, 39.6 | 4.6 to 4.7 | 3.5 to 4.4 |
+| Affinity, `SCHED_IDLE` | 31.5, 31.6, 31.5 | 37.0, 38.3, 38.3 | 4.1 to 4.4 | 3.9 to 5.6 |
+
+For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with a slice ran a quarter of an hour after the others, not alternately.
+
+- Priority alone removes most of the interference. What remains at p50 is nice 10's share of a contended CPU, a tenth.
+- Affinity removes that too. It costs the other models the idle quarter of the exclusive CPU, which is what "never lent" means.
+- I expected the longer slice (Linux 6.12 lets a waking thread with a shorter slice preempt) to match `SCHED_IDLE`. It gained about 1 ms, which is near the noise. It stays because it is a field of the same system call.
+- `SCHED_IDLE` is best by 1 to 3 ms, but any other busy process then starves every non-critical model: a loader in that class hashed 4 MB/s on a busy core. That is a bad default for a laptop or a CI machine, so it is `--cpu-isolation idle`.
+
+## Decisions
+
+**Affinity only when the worker has exactly one CPU per slot.** A worker cannot see whether it owns its CPUs. With more CPUs than slots, as in the dense tier, binding would make 400 workers pile onto a few CPUs. Small clusters on a two-core machine do match the rule while sharing, so the CPU of slot 0 varies with the worker's id.
+
+**Loads rank equally with shared compute instead of taking a slot.** Holding a shared slot for a whole load would idle it for the 3 s of `load_ms`, in which the CPU does nothing; ranking loads lower starves them on a saturated worker. At equal rank a load takes half of a busy shared CPU, and only while it computes. The slot-holding design was not built.
+
+**Priorities are set once and from outside.** An unprivileged thread cannot raise its priority again, so a process cannot start low and be promoted. A critical model's process is therefore never lowered, and only its affinity moves: onto its exclusive slot for the load, and then its compiler and collector threads move to the shared slots. The worker's own compiler threads are treated as loaders; that change came after the table.
+
+**Autogroups** make priorities meaningless between sessions, so model processes stay in their worker's session.

@@ -1,0 +1,21 @@
+# Running ONNX models
+
+`runtime: onnx` uses ONNX Runtime's Java API in the same model process as the synthetic runtime, so it shares the frames, the slot threads and the input checks. Four things were not as expected.
+
+**Strings were silently wrong.** The first test sent text through a `Transpose`, and an emoji came back intact. Comparing it with a constant inside the model (`Equal`) gave false in the pool and true in Python: the Java API passes JNI's modified UTF-8 in both directions, which a round trip hides. Refusing such inputs would have left wrong outputs, so `OnnxStrings` fills and reads string tensors through the C API. That needs one package-private accessor, which `OnnxRuntimeTest` guards against upgrades.
+
+**The Linux library contains a telemetry uploader.** `strings` on version 1.32.0 shows a collector's URL and `ORT_DISABLE_TELEMETRY`. Model processes get that variable, and also turn telemetry off through the API.
+
+**It extracts its 35 MB library to a new temporary directory in every process,** and deletes it in a shutdown hook, which a killed replica never runs. A worker's model processes now share one copy in its data directory.
+
+**The Java API has no unsigned types above 8 bits.** Outputs are read as raw bytes and work. A model with such an input fails to load, with the cause.
+
+## Enforcing `memory`
+
+| Option | Why not, or why |
+|---|---|
+| A cgroup per replica | Exact, but needs a delegated cgroup tree, which a container or a laptop rarely has |
+| `RLIMIT_AS` | A JVM reserves gigabytes of address space that it never touches |
+| Sampling the resident size (**chosen**) | Needs no privilege, and the same read shows a stopped process. It misses a peak shorter than 500 ms. |
+
+Only the last was built. The size of the process before the load is subtracted, because at size scale 1/256 a model has 1 MiB and its JVM about 45 MiB.
