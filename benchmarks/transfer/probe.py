@@ -11,9 +11,7 @@ PAYLOAD_BYTES = 2048
 
 def measure_delays() -> list[float]:
     with socket.create_server((os.environ["LISTEN_HOST"], 0)) as listener:
-        client = socket.create_connection(
-            (os.environ["ROUTER_HOST"], listener.getsockname()[1])
-        )
+        client = socket.create_connection((os.environ["ROUTER_HOST"], listener.getsockname()[1]))
         server = listener.accept()[0]
     for end in (client, server):
         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
