@@ -42,7 +42,7 @@ public final class Main {
     /** Builds only the subcommand {@code name} if there is one, because reflection over all of them slows start-up. */
     public static CommandLine createCommandLine(String name) {
         CommandLine commandLine = new CommandLine(new Main());
-        Subcommands.select(name).forEach(commandLine::addSubcommand);
+        Subcommands.selectCommands(name).forEach(commandLine::addSubcommand);
         commandLine
                 .getCommandSpec()
                 .version("modelpool "

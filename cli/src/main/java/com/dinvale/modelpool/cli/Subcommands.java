@@ -1,35 +1,96 @@
 package com.dinvale.modelpool.cli;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import com.dinvale.modelpool.cli.admin.ApplyCommand;
+import com.dinvale.modelpool.cli.admin.ApproveCommand;
+import com.dinvale.modelpool.cli.admin.BootstrapCommand;
+import com.dinvale.modelpool.cli.admin.DiffCommand;
+import com.dinvale.modelpool.cli.admin.GatewaysCommand;
+import com.dinvale.modelpool.cli.admin.GetCommand;
+import com.dinvale.modelpool.cli.admin.HistoryCommand;
+import com.dinvale.modelpool.cli.admin.KeysCommand;
+import com.dinvale.modelpool.cli.admin.MembersCommand;
+import com.dinvale.modelpool.cli.admin.RevokeCommand;
+import com.dinvale.modelpool.cli.admin.RolloutCommand;
+import com.dinvale.modelpool.cli.admin.SetCommand;
+import com.dinvale.modelpool.cli.admin.SnapshotCommand;
+import com.dinvale.modelpool.cli.admin.TokensCommand;
+import com.dinvale.modelpool.cli.artifact.ArtifactsCommand;
+import com.dinvale.modelpool.cli.artifact.PushCommand;
+import com.dinvale.modelpool.cli.bench.BenchCommand;
+import com.dinvale.modelpool.cli.bench.CheckCommand;
+import com.dinvale.modelpool.cli.bench.DemoCommand;
+import com.dinvale.modelpool.cli.bench.HostCommand;
+import com.dinvale.modelpool.cli.cluster.CertificatesCommand;
+import com.dinvale.modelpool.cli.cluster.CompletionCommand;
+import com.dinvale.modelpool.cli.cluster.DownCommand;
+import com.dinvale.modelpool.cli.cluster.TrainCommand;
+import com.dinvale.modelpool.cli.cluster.UpCommand;
+import com.dinvale.modelpool.cli.infer.InferCommand;
+import com.dinvale.modelpool.cli.infer.MeasureCommand;
+import com.dinvale.modelpool.cli.node.ControllerCommand;
+import com.dinvale.modelpool.cli.node.GatewayCommand;
+import com.dinvale.modelpool.cli.node.StoreCommand;
+import com.dinvale.modelpool.cli.node.WorkerCommand;
+import com.dinvale.modelpool.cli.plan.PlanCommand;
+import com.dinvale.modelpool.cli.simulate.SimulateCommand;
+import com.dinvale.modelpool.cli.status.DescribeCommand;
+import com.dinvale.modelpool.cli.status.DrainCommand;
+import com.dinvale.modelpool.cli.status.EventsCommand;
+import com.dinvale.modelpool.cli.status.StatusCommand;
+import com.dinvale.modelpool.cli.status.UncordonCommand;
+import com.dinvale.modelpool.cli.status.WorkersCommand;
+import java.util.List;
 
-/** The subcommands, in the order of the help text. */
+/** The subcommands, in the order of the help text. A command's class is named for it. */
 final class Subcommands {
-    private static final String[] NAMES =
-            ("bench.Demo cluster.Up cluster.Down node.Controller node.Gateway node.Worker node.Store"
-                            + " artifact.Push artifact.Artifacts admin.Get admin.Diff admin.Apply admin.Set admin.Approve admin.Rollout admin.Revoke"
-                            + " admin.History admin.Bootstrap admin.Snapshot admin.Members admin.Tokens admin.Keys admin.Gateways"
-                            + " status.Status status.Describe status.Events status.Drain status.Uncordon status.Workers infer.Infer infer.Measure plan.Plan"
-                            + " bench.Bench bench.Check bench.Report bench.Host simulate.Simulate cluster.Certificates cluster.Completion cluster.Train")
-                    .split(" ");
+    private static final List<Class<?>> ALL = List.of(
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            ControllerCommand.class,
+            GatewayCommand.class,
+            WorkerCommand.class,
+            StoreCommand.class,
+            PushCommand.class,
+            ArtifactsCommand.class,
+            GetCommand.class,
+            DiffCommand.class,
+            ApplyCommand.class,
+            SetCommand.class,
+            ApproveCommand.class,
+            RolloutCommand.class,
+            RevokeCommand.class,
+            HistoryCommand.class,
+            BootstrapCommand.class,
+            SnapshotCommand.class,
+            MembersCommand.class,
+            TokensCommand.class,
+            KeysCommand.class,
+            GatewaysCommand.class,
+            StatusCommand.class,
+            DescribeCommand.class,
+            EventsCommand.class,
+            DrainCommand.class,
+            UncordonCommand.class,
+            WorkersCommand.class,
+            InferCommand.class,
+            MeasureCommand.class,
+            PlanCommand.class,
+            BenchCommand.class,
+            CheckCommand.class,
+            HostCommand.class,
+            SimulateCommand.class,
+            CertificatesCommand.class,
+            CompletionCommand.class,
+            TrainCommand.class);
 
     private Subcommands() {}
 
     /** Returns the subcommand {@code name}, or all of them if there is none of that name. */
-    static Map<String, Class<?>> select(String name) {
-        Map<String, Class<?>> commands = new LinkedHashMap<>();
-        for (String entry : NAMES) {
-            try {
-                commands.put(
-                        entry.substring(entry.indexOf('.') + 1).toLowerCase(java.util.Locale.ROOT),
-                        Class.forName(
-                                "com.dinvale.modelpool.cli." + entry + "Command",
-                                false,
-                                Subcommands.class.getClassLoader()));
-            } catch (ClassNotFoundException e) {
-                // The command is not written yet.
-            }
-        }
-        return commands.containsKey(name) ? Map.of(name, commands.get(name)) : commands;
+    static List<Class<?>> selectCommands(String name) {
+        List<Class<?>> named = ALL.stream()
+                .filter(command -> command.getSimpleName().equalsIgnoreCase(name + "Command"))
+                .toList();
+        return named.isEmpty() ? ALL : named;
     }
 }
