@@ -75,7 +75,7 @@ hdr retry-after 1 if {{ queue ge {queue_length} }}
 def run_bench(output: Path, seed: str, options: list[str], on_line: Callable[[str], None]) -> None:
     command = [str(DIRECTORY.parents[1] / "bin/modelpool"), "bench", "month-end-standby", "--scale", "0.1"]
     command += ["--compute", "wait", "--protocol", "rest", "--seed", seed, "--warm-up", str(WARM_UP_SECONDS)]
-    command += ["--output", str(output), *options]
+    command += ["--size-scale", "1/256", "--output", str(output), *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         assert process.stdout is not None
         line = ""

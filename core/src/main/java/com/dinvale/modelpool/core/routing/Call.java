@@ -77,7 +77,7 @@ public final class Call<P> implements TokenCallback {
             return;
         }
         long nowNanos = context.scheduler.getNanos();
-        Target<P> target = route.getWaitingCount() == 0 ? route.selectTarget(this, nowNanos) : null;
+        Target<P> target = route.isBackedUp() ? null : route.selectTarget(this, nowNanos);
         Failure refusal = route.admission.checkCapacity(this, target, nowNanos);
         if (refusal != null) {
             failCall(refusal);
@@ -109,7 +109,7 @@ public final class Call<P> implements TokenCallback {
         route.addInputBytes(inputBytes);
         if (admissionTarget != null) {
             sendAttempt(admissionTarget, context.scheduler.getNanos());
-        } else if (route.getWaitingCount() > 0) {
+        } else if (route.isBackedUp()) {
             route.addWaitingCall(this);
         } else {
             dispatchCall();
@@ -128,6 +128,10 @@ public final class Call<P> implements TokenCallback {
 
     boolean isFinished() {
         return state == State.FINISHED;
+    }
+
+    boolean acceptsEveryReplica() {
+        return digest.isEmpty() && attempts.isEmpty() && failedReplica == null;
     }
 
     /** Whether the next attempt may go to {@code replica}. */

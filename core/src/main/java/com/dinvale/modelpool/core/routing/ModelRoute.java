@@ -50,6 +50,7 @@ final class ModelRoute<P> {
     private int routableCount;
     private int routableSlotCount;
     private boolean pollScheduled;
+    private boolean lacksCapacity;
     private long measuredNanos;
     private long earlyReportNanos;
     private String quotaMessage = "";
@@ -235,6 +236,11 @@ final class ModelRoute<P> {
         return waitingCalls.size();
     }
 
+    /** Whether calls wait for a slot, so that a new one must go behind them. A hedge may wait for another worker alone. */
+    boolean isBackedUp() {
+        return lacksCapacity && !waitingCalls.isEmpty();
+    }
+
     boolean isWaiting(Call<P> call) {
         return waitingCalls.contains(call);
     }
@@ -259,11 +265,13 @@ final class ModelRoute<P> {
         }
         long nowNanos = context.scheduler.getNanos();
         int skippedCount = 0;
+        lacksCapacity = false;
         for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < MAX_SKIPPED_CALLS; ) {
             Call<P> call = iterator.next();
             Target<P> target = selectTarget(call, nowNanos);
             if (target == null) {
                 skippedCount++;
+                lacksCapacity |= call.acceptsEveryReplica();
             } else if (target.waitNanos() + serviceTime.getMeanNanos() > call.deadlineNanos - nowNanos
                     && (target.queuePosition() > 0 || !claimMeasurement(nowNanos))) {
                 // It would only take a slot from a call that can finish. Its deadline timer ends it.
@@ -272,6 +280,7 @@ final class ModelRoute<P> {
                 iterator.remove();
                 call.sendAttempt(target, nowNanos);
             } else {
+                lacksCapacity = true;
                 break;
             }
         }

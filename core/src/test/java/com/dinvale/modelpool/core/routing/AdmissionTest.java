@@ -158,6 +158,26 @@ class AdmissionTest {
     }
 
     @Test
+    void hedgeThatWaitsForASecondWorkerBlocksNoOtherRequest() {
+        pool.addModel("model", Priority.STANDARD, 4000);
+        long[] serviceNanos = {10 * MILLISECOND};
+        pool.addWorker(2).addReplica("model", 0, 0, () -> serviceNanos[0]);
+        pool.clock.advanceBy(MILLISECOND);
+        serviceNanos[0] = 3900 * MILLISECOND;
+        Request slow = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(MILLISECOND);
+        serviceNanos[0] = 10 * MILLISECOND;
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 20, 1, 0);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.HEDGED))
+                .isEqualTo(1);
+        assertThat(slow.getStatus()).isEqualTo("OK");
+        assertThat(traffic.getSuccessRatio(0, 4)).isEqualTo(1);
+    }
+
+    @Test
     void serviceTimeAboveTheDeadlineIsMeasuredAgain() {
         pool.addModel("model", Priority.STANDARD, 100);
         long[] serviceNanos = {500 * MILLISECOND};
