@@ -52,7 +52,7 @@ def find_free_port() -> int:
 @contextmanager
 def start_server(command: list[str], http_port: int, grpc_port: int) -> Iterator[Server]:
     """Run a server until the context ends."""
-    with subprocess.Popen(command) as process:
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
             while process.poll() is None:
                 with socket.socket() as probe:

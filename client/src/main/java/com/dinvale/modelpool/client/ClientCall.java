@@ -27,6 +27,7 @@ final class ClientCall {
     private @Nullable Failure lastFailure;
     private int attemptCount;
     private boolean possiblyExecuted;
+    private boolean hedgeRefused;
 
     ClientCall(
             GatewayGroup gateways,
@@ -99,6 +100,7 @@ final class ClientCall {
             attempt.connection.getGateway().applyPushback(failure);
         }
         if (!attempts.isEmpty()) {
+            hedgeRefused |= !gatewayRefused;
             return;
         }
         long pushbackNanos = TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
@@ -128,7 +130,8 @@ final class ClientCall {
 
     /** Adds an attempt elsewhere if every gateway that has the request is silent. Those attempts stay, and may still win. */
     void onGatewaySilent() {
-        if (attempts.stream()
+        if (!hedgeRefused
+                && attempts.stream()
                         .allMatch(attempt -> attempt.connection.getGateway().isSilent())
                 && gateways.hasResponsiveGateway()
                 && mayRetry(model.failoverBudget)) {

@@ -5,6 +5,8 @@ import com.dinvale.modelpool.api.Failure;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gateway {
     private static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+    /** Netty's default of 64 KiB would split a large request into many small writes. */
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
     private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long PING_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     /** Above a gateway's collection pauses; four round trips are added. */
@@ -120,6 +125,7 @@ final class Gateway {
         Bootstrap bootstrap = new Bootstrap()
                 .group(group.getLoop())
                 .channel(NioSocketChannel.class)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -226,7 +232,7 @@ final class Gateway {
         } else if (quietNanos > CLOSE_AFTER_NANOS) {
             recordRead();
             List.copyOf(connections).forEach(connection -> connection.closeConnection("no reply to a ping"));
-        } else if (!silent && quietNanos > PING_AFTER_NANOS + MIN_PING_TIMEOUT_NANOS + 4 * roundTripNanos) {
+        } else if (quietNanos > PING_AFTER_NANOS + MIN_PING_TIMEOUT_NANOS + 4 * roundTripNanos) {
             silent = true;
             connections.stream()
                     .flatMap(connection -> connection.getAttempts().stream())

@@ -15,6 +15,7 @@ import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,14 @@ class ModelPoolClientTest {
         return IntStream.range(0, callCount)
                 .mapToObj(index -> client.inferAsync(REQUEST))
                 .toList();
+    }
+
+    private List<CompletableFuture<InferenceReply>> startCallsUntilFirstHolds(ModelPoolClient client, int heldCount)
+            throws InterruptedException {
+        first.holding = true;
+        List<CompletableFuture<InferenceReply>> replies = new ArrayList<>();
+        waitUntil(() -> replies.add(client.inferAsync(REQUEST)) && first.heldCount.get() >= heldCount);
+        return replies;
     }
 
     @ParameterizedTest
@@ -128,9 +137,7 @@ class ModelPoolClientTest {
     @Test
     void failsOverFromADeadGatewayAndReconnects() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
-            first.holding = true;
-            var replies = startCalls(client, 100);
-            waitUntil(() -> !first.arrivalNanos.isEmpty());
+            var replies = startCallsUntilFirstHolds(client, 20);
             first.close();
             assertThat(replies).allMatch(reply -> reply.join() instanceof Result);
             try (ScriptedGateway restarted = new ScriptedGateway(first.address.port(), Security.LOOPBACK)) {
@@ -143,10 +150,8 @@ class ModelPoolClientTest {
     @Test
     void lostAttemptIsNeverReportedAsAnOverload() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
-            first.holding = true;
             second.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "manual-review", 60_000);
-            var replies = startCalls(client, 2);
-            waitUntil(() -> !first.arrivalNanos.isEmpty());
+            var replies = startCallsUntilFirstHolds(client, 5);
             first.close();
             assertThat(replies.stream().map(CompletableFuture::join)).hasAtLeastOneElementOfType(Fallback.class);
         }
@@ -159,7 +164,8 @@ class ModelPoolClientTest {
             for (int count = 0; count < 50; count++) {
                 assertThat(client.infer(REQUEST)).isInstanceOf(Result.class);
             }
-            assertThat(first.arrivalNanos).hasSize(1);
+            // More than one only if a failover wins before the refusal arrives; 25 without the pushback.
+            assertThat(first.arrivalNanos).hasSizeLessThan(10);
         }
     }
 

@@ -25,6 +25,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     final NodeLoop loop = new NodeLoop("scripted-gateway");
     final List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
     final AtomicInteger cancelCount = new AtomicInteger();
+    final AtomicInteger heldCount = new AtomicInteger();
     final Frontend frontend;
     final Address address;
     volatile Failure failure;
@@ -64,7 +65,9 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
         CallHandle handle = new CallHandle() {
             @Override
             public void submitInputs(ByteBuf inputs) {
-                if (!held) {
+                if (held) {
+                    heldCount.incrementAndGet();
+                } else {
                     call.onResult(DIGEST, inputs);
                 }
                 inputs.release();

@@ -37,6 +37,11 @@ abstract class FrontendCall implements InferenceCall {
     private static final int CALL_OVERHEAD_BYTES = 1024;
 
     private static final int CHUNK_BYTES = 64 << 10;
+    /** Bounds what a client can reserve by announcing a body that it does not send. */
+    private static final int RESERVE_AHEAD_FACTOR = 64;
+    /** While buffers are short, an upload has to deliver this much within each timeout. */
+    private static final int PROGRESS_BYTES = 512 << 10;
+
     private static final int MAX_CODEC_TASKS = 256;
     private static final int MAX_MESSAGE_LENGTH = 1024;
 
@@ -57,6 +62,8 @@ abstract class FrontendCall implements InferenceCall {
     private Compression compression = Compression.IDENTITY;
     private Phase phase = Phase.RECEIVING;
     private long writeStartNanos;
+    private long progressNanos;
+    private boolean lengthKnown;
     private int expectedBytes;
     private String modelName;
     private @Nullable CallHandle handle;
@@ -81,6 +88,7 @@ abstract class FrontendCall implements InferenceCall {
         this.headerTimeoutNanos = headerTimeoutNanos;
         modelName = codec.getModelName();
         arrivalNanos = state.loop.getNanos();
+        progressNanos = arrivalNanos;
         state.openCallCount++;
     }
 
@@ -101,7 +109,8 @@ abstract class FrontendCall implements InferenceCall {
         if (bodyBytes > Limits.MAX_REQUEST_BYTES) {
             refuseBodySize(bodyBytes);
         } else {
-            expectedBytes = bodyBytes == UNKNOWN_LENGTH ? Limits.MAX_REQUEST_BYTES : (int) bodyBytes;
+            lengthKnown = bodyBytes != UNKNOWN_LENGTH;
+            expectedBytes = lengthKnown ? (int) bodyBytes : Limits.MAX_REQUEST_BYTES;
             checkAccess(modelName.isEmpty() ? null : modelName);
         }
     }
@@ -121,7 +130,7 @@ abstract class FrontendCall implements InferenceCall {
         return failure == null;
     }
 
-    /** Copies {@code data}. Memory is reserved as bytes arrive, not as they are announced. */
+    /** Copies {@code data}. */
     final void appendBody(ByteBuf data) {
         int receivedBytes = buffer.writerIndex() + data.readableBytes();
         connection.recordLowPriorityRead(phase != Phase.RECEIVING || receivedBytes > Limits.INLINE_BYTES);
@@ -146,7 +155,15 @@ abstract class FrontendCall implements InferenceCall {
             if (modelName.isEmpty()) {
                 modelName = peekModelName();
             }
-            reserveOrRefuse(buffer.capacity());
+            if (buffer.capacity() / PROGRESS_BYTES > oldCapacity / PROGRESS_BYTES) {
+                progressNanos = state.loop.getNanos();
+            }
+            // Reserving ahead lets some of many concurrent uploads finish, where all would otherwise run out halfway.
+            boolean reserveAhead = lengthKnown && receivedBytes > CHUNK_BYTES;
+            reserveOrRefuse(
+                    reserveAhead
+                            ? Math.min(expectedBytes, (long) RESERVE_AHEAD_FACTOR * buffer.capacity())
+                            : buffer.capacity());
         }
     }
 
@@ -439,13 +456,15 @@ abstract class FrontendCall implements InferenceCall {
 
     /** Ends the call if it has waited too long for its client to send or to read. */
     final void checkTimeout(long nowNanos) {
-        long timeoutNanos = FrontendState.getTransferTimeoutNanos(account != null && account.exhausted);
-        if (phase == Phase.RECEIVING && nowNanos - arrivalNanos > timeoutNanos) {
+        long timeoutNanos = state.getTransferTimeoutNanos(account != null && account.exhausted);
+        if (phase == Phase.RECEIVING
+                && (nowNanos - progressNanos > timeoutNanos
+                        || nowNanos - arrivalNanos > state.getTransferTimeoutNanos(false))) {
             state.slowClientCount++;
             refuse(state.createFailure(
                     Reason.NO_CAPACITY,
                     modelName,
-                    "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms"));
+                    "the body arrived too slowly; the timeout is " + timeoutNanos / 1_000_000 + " ms"));
         } else if (phase == Phase.WRITING && writeStartNanos == 0) {
             writeStartNanos = nowNanos;
         } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > timeoutNanos) {

@@ -22,8 +22,6 @@ final class FrontendState {
     private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
-    /** Replaces a timeout while the resource that it protects is exhausted. */
-    private static final long SHORTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** One model's share of the buffers and the codec threads. */
     static final class ModelAccount {
@@ -42,6 +40,9 @@ final class FrontendState {
     final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
     final Set<ClientConnection> connections = new HashSet<>();
     private final Map<String, ModelAccount> accounts = new HashMap<>();
+
+    /** Replaces a timeout while the resource that it protects is exhausted. */
+    long shortageTimeoutNanos = TimeUnit.SECONDS.toNanos(1);
 
     private boolean started;
 
@@ -88,15 +89,15 @@ final class FrontendState {
                         : 0);
     }
 
-    static long getTransferTimeoutNanos(boolean shortage) {
-        return shortage ? SHORTAGE_TIMEOUT_NANOS : TRANSFER_TIMEOUT_NANOS;
+    long getTransferTimeoutNanos(boolean shortage) {
+        return shortage ? shortageTimeoutNanos : TRANSFER_TIMEOUT_NANOS;
     }
 
     long getIdleTimeoutNanos(boolean grpc) {
         boolean shortage = grpc
                 ? grpcConnectionCount > MAX_GRPC_CONNECTIONS * 7 / 8
                 : connections.size() - grpcConnectionCount > MAX_REST_CONNECTIONS * 7 / 8;
-        return shortage ? SHORTAGE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+        return shortage ? shortageTimeoutNanos : IDLE_TIMEOUT_NANOS;
     }
 
     /** Ends the calls and connections that have timed out. One periodic sweep spares each request a timer. */

@@ -206,7 +206,7 @@ final class GrpcMetadataCall implements GrpcStream {
 
     @Override
     public void checkStreamTimeout(long nowNanos) {
-        if (nowNanos - arrivalNanos > FrontendState.getTransferTimeoutNanos(false)) {
+        if (nowNanos - arrivalNanos > state.getTransferTimeoutNanos(false)) {
             ended = true;
             grpc.abortStream(stream);
         }

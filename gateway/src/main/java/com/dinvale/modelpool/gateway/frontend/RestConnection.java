@@ -352,7 +352,7 @@ final class RestConnection extends HttpRequestDecoder {
         }
         long timeoutNanos = state.getIdleTimeoutNanos(false);
         if (receiving || replyPending || actualReadableBytes() > 0) {
-            timeoutNanos = Math.min(timeoutNanos, FrontendState.getTransferTimeoutNanos(false));
+            timeoutNanos = Math.min(timeoutNanos, state.getTransferTimeoutNanos(false));
         }
         if (active || call != null) {
             active = false;

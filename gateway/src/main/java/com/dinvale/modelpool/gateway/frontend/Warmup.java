@@ -39,11 +39,15 @@ public final class Warmup {
     private final List<byte[]> grpcMessages = new ArrayList<>();
     private final List<byte[]> restRequests = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
+    private final Duration timeLimit;
+    private final int maxBatchCount;
     private final long endNanos;
     private int batchCount;
     private int resultCount;
 
-    private Warmup(Duration timeLimit) {
+    private Warmup(Duration timeLimit, int maxBatchCount) {
+        this.timeLimit = timeLimit;
+        this.maxBatchCount = maxBatchCount;
         endNanos = System.nanoTime() + timeLimit.toNanos();
         for (String model : MODELS) {
             for (int variant = 0; variant < 4; variant++) {
@@ -56,11 +60,15 @@ public final class Warmup {
 
     /** Blocks for about {@code timeLimit} at most, and returns the number of results. A failure is only logged. */
     public static int runWarmup(Security security, RoutingOptions options, Duration timeLimit) {
+        return runWarmup(security, options, timeLimit, BATCH_COUNT);
+    }
+
+    static int runWarmup(Security security, RoutingOptions options, Duration timeLimit, int maxBatchCount) {
         if (!timeLimit.isPositive()) {
             return 0;
         }
         long startNanos = System.nanoTime();
-        Warmup warmup = new Warmup(timeLimit);
+        Warmup warmup = new Warmup(timeLimit, maxBatchCount);
         try (NodeLoop loop = new NodeLoop("warm-up")) {
             RoutingBackend<WarmupPool> backend =
                     loop.callAndWait(() -> startBackend(new Transport(loop, Security.LOOPBACK), options));
@@ -99,13 +107,13 @@ public final class Warmup {
     }
 
     private boolean isFinished() {
-        return batchCount >= BATCH_COUNT || System.nanoTime() - endNanos > 0;
+        return batchCount >= maxBatchCount || System.nanoTime() - endNanos > 0;
     }
 
     private void sendTraffic(SocketFactory sockets, Frontend frontend) throws IOException, Http2Exception {
         byte[] largeMessage = WarmupClient.createGrpcMessage(WarmupPool.SHARED_MODEL, LARGE_ELEMENT_BYTES, false);
         while (!isFinished()) {
-            try (WarmupClient client = new WarmupClient(sockets, frontend)) {
+            try (WarmupClient client = new WarmupClient(sockets, frontend, timeLimit)) {
                 do {
                     for (int count = 1 + random.nextInt(4); count > 0; count--) {
                         client.addGrpcCall(grpcMessages.get(random.nextInt(grpcMessages.size())));

@@ -21,13 +21,14 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import javax.net.SocketFactory;
 
 /** Sends a front end the kinds of request that it will get, over one blocking connection for each protocol. */
 final class WarmupClient implements AutoCloseable {
-    private static final int READ_TIMEOUT_MILLIS = 5000;
+
     private static final int FRAME_BYTES = 16384;
     private static final int WINDOW_BYTES = 1 << 30;
     private static final String LENGTH_HEADER = "Content-Length: ";
@@ -41,9 +42,9 @@ final class WarmupClient implements AutoCloseable {
     private final Set<Integer> pendingStreamIds = new HashSet<>();
     private int nextStreamId = 1;
 
-    WarmupClient(SocketFactory sockets, Frontend frontend) throws IOException {
-        rest = connect(sockets, frontend.getHttpPort());
-        grpc = connect(sockets, frontend.getGrpcPort());
+    WarmupClient(SocketFactory sockets, Frontend frontend, Duration readTimeout) throws IOException {
+        rest = connect(sockets, frontend.getHttpPort(), readTimeout);
+        grpc = connect(sockets, frontend.getGrpcPort(), readTimeout);
         restInput = new DataInputStream(new BufferedInputStream(rest.getInputStream()));
         grpcInput = new DataInputStream(new BufferedInputStream(grpc.getInputStream()));
         frames.writeBytes(Http2CodecUtil.connectionPrefaceBuf());
@@ -52,10 +53,10 @@ final class WarmupClient implements AutoCloseable {
         startFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, Integer.BYTES).writeInt(WINDOW_BYTES);
     }
 
-    private static Socket connect(SocketFactory sockets, int port) throws IOException {
+    private static Socket connect(SocketFactory sockets, int port, Duration readTimeout) throws IOException {
         Socket socket = sockets.createSocket(Warmup.LOOPBACK.host(), port);
         socket.setTcpNoDelay(true);
-        socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+        socket.setSoTimeout(Math.clamp(readTimeout.toMillis(), 1, Integer.MAX_VALUE));
         return socket;
     }
 

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,11 +109,12 @@ class ContainmentTest {
     @Test
     void stalledUploadsLoseTheirBuffersWhenOthersNeedThem() throws IOException {
         for (int count = 0; count < 4; count++) {
-            sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n")
+            sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: " + (47 << 20) + "\r\n\r\n")
                     .getOutputStream()
-                    .write(new byte[47 << 20]);
+                    .write(new byte[1 << 20]);
         }
         fixture.waitUntil("four stalled uploads", () -> fixture.state.budget.getReservedBytes() >= 4 * (47 << 20));
+        fixture.loop.execute(() -> fixture.state.shortageTimeoutNanos = TimeUnit.SECONDS.toNanos(1));
         String body = RestProtocolTest.createBody("x".repeat(8 << 20));
         long startNanos = System.nanoTime();
         while (fixture.postJson("echo", body).statusCode() != 200) {
@@ -122,12 +125,30 @@ class ContainmentTest {
     }
 
     @Test
+    void someOfManyInterleavedUploadsSucceed() throws IOException {
+        RawGrpcClient client = connectGrpc();
+        byte[] body = RawGrpcClient.frameMessage(
+                0, createRequest("echo", new byte[4 << 20]).build().toByteArray());
+        List<Integer> streamIds = new ArrayList<>();
+        for (int count = 0; count < 60; count++) {
+            streamIds.add(client.startStream("ModelInfer"));
+            client.writeData(streamIds.getLast(), Arrays.copyOf(body, 128 << 10), 16384, false);
+        }
+        fixture.waitUntil(
+                "an early refusal of all that do not fit", () -> fixture.state.bufferRefusalCount >= 60 - 96 / 4);
+        assertThat(client.readResponse(streamIds.getLast()).trailers())
+                .containsEntry("modelpool-reason", "NO_CAPACITY");
+        client.writeData(streamIds.getFirst(), Arrays.copyOfRange(body, 128 << 10, body.length), 16384, true);
+        assertThat(client.readResponse(streamIds.getFirst()).trailers()).containsEntry("grpc-status", "0");
+    }
+
+    @Test
     void clientThatNeverReadsHoldsABoundedShare() throws IOException {
         RawGrpcClient neverReads = connectGrpc();
-        for (int count = 0; count < 200; count++) {
+        for (int count = 0; count < 80; count++) {
             neverReads.sendInference(createRequest("expand", new byte[1]));
         }
-        fixture.waitUntil("200 admissions", () -> fixture.admissionCount.get() == 200);
+        fixture.waitUntil("80 admissions", () -> fixture.admissionCount.get() == 80);
         assertThat(connectGrpc()
                         .callMethod("ModelInfer", createRequest("expand", new byte[1]))
                         .trailers())

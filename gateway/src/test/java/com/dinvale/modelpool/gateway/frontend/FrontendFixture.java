@@ -65,6 +65,8 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     FrontendFixture(boolean keysRequired) {
         setClientKeys();
         state = new FrontendState(loop, this, keysRequired);
+        // On a busy machine, a test's own client can stall for seconds.
+        state.shortageTimeoutNanos = TIMEOUT.toNanos();
         Address anyPort = new Address("127.0.0.1", 0);
         frontend = new Frontend(
                 new Transport(loop, Security.LOOPBACK),

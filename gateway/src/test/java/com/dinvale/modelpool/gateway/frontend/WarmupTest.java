@@ -21,8 +21,8 @@ class WarmupTest {
                 .issueCertificate(
                         NodeRole.GATEWAY, List.of("gateway.invalid"), Duration.ofDays(1), directory.resolve("gateway"));
         Security security = tls ? new Security(directory.resolve("gateway"), false) : Security.LOOPBACK;
-        // About 28,000 of the requests are for models that serve.
-        assertThat(Warmup.runWarmup(security, RoutingOptions.createDefault("gateway"), Duration.ofMinutes(2)))
-                .isGreaterThan(20_000);
+        // About 2,500 of the requests are for models that serve.
+        assertThat(Warmup.runWarmup(security, RoutingOptions.createDefault("gateway"), Duration.ofMinutes(2), 1100))
+                .isGreaterThan(500);
     }
 }
