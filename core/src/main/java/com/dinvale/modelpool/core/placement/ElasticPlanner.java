@@ -131,7 +131,7 @@ final class ElasticPlanner {
             double metFactor = model.suppliedSlots / Math.max(1e-9, addHeadroom(model.busySlots));
             model.headroomFactor = Math.min(MAX_HEADROOM_FACTOR, 1.2 * Math.max(model.headroomFactor, metFactor));
         } else if (steady && !shortfall) {
-            model.headroomFactor = Math.max(1, 0.99 * model.headroomFactor);
+            model.headroomFactor = Math.max(1, 0.95 * model.headroomFactor);
         }
         model.shortfallSeen = shortfall;
         model.headroomCheckNanos = cluster.getNanos();

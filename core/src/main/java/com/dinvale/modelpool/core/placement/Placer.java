@@ -26,6 +26,7 @@ final class Placer {
 
     private final ClusterState cluster;
     private final Function<String, Set<String>> cachingWorkers;
+    private int evaluationLimit;
     private int remainingEvaluations;
     private int scanIndex;
 
@@ -42,8 +43,17 @@ final class Placer {
         return cluster.getNanos() + Math.max(MIN_RETRY_NANOS, delayNanos);
     }
 
+    /** The limit starts low and rises with use, because a new leader runs this code before it is compiled. */
     void startRound() {
-        remainingEvaluations = EVALUATIONS_PER_ROUND;
+        if (isExhausted()) {
+            evaluationLimit = Math.min(EVALUATIONS_PER_ROUND, evaluationLimit + EVALUATIONS_PER_ROUND / 10);
+        }
+        remainingEvaluations = evaluationLimit;
+    }
+
+    /** Counts a pass over the replicas of {@code model} against the round's limit. */
+    void chargeModel(ModelState model) {
+        remainingEvaluations -= 8 + model.replicas.size() / 8;
     }
 
     boolean isExhausted() {

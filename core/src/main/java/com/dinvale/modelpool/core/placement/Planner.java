@@ -159,6 +159,7 @@ public final class Planner {
         }
         placer.startRound();
         reservePlanner.planReserves();
+
         elasticPlanner.planDemand();
         if (nowNanos - lastStandbyNanos >= STANDBY_PERIOD_NANOS && !placer.isExhausted()) {
             lastStandbyNanos = nowNanos;
@@ -197,6 +198,8 @@ public final class Planner {
         Rollout rollout = model.rollout;
         boolean rolling = rollout.isCanaryPending() || rollout.getPhase() == Rollout.Phase.ROLLING;
         boolean retrying = model.isFailingToLoad();
-        return (rolling && !rollout.blocked) || (retrying && (model.reserveIncomplete || model.elasticIncomplete));
+        return (model.reserveChanged && placer.isExhausted())
+                || (rolling && !rollout.blocked)
+                || (retrying && (model.reserveIncomplete || model.elasticIncomplete));
     }
 }

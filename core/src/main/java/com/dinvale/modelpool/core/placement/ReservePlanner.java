@@ -70,6 +70,7 @@ final class ReservePlanner {
             }
             if (model.reserveChanged || retryDue || rolling) {
                 model.reserveChanged = false;
+                placer.chargeModel(model);
                 planModel(model);
             }
         }

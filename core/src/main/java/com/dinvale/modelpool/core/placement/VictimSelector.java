@@ -19,6 +19,9 @@ final class VictimSelector {
     private static final double STANDBY_COST = 2;
     private static final double ELASTIC_COST = 40;
 
+    /** Losing a replica that its model needs costs more than any bad packing in {@link CandidateScorer}. */
+    private static final double MISSED_SLOT_COST = 300;
+
     private record Victim(Replica replica, double cost) {}
 
     /** The replicas to evict, and the cost of losing them. */
@@ -103,7 +106,9 @@ final class VictimSelector {
         if (owner.replicas.size() == 1 && owner.demand.wasRequestedWithin(RECENT_USE_NANOS, nowNanos)) {
             return false;
         }
-        return owner.standbyCount > owner.standbyTarget + owner.standbyTarget / 4
+        // Evening out two models that both have standby replicas is not worth a load.
+        boolean deprived = 2 * claimant.standbyCount < claimant.standbyTarget;
+        return (deprived && owner.standbyCount > owner.standbyTarget + owner.standbyTarget / 4)
                 || StandbyPlanner.getRank(owner, owner.standbyCount)
                         < StandbyPlanner.getRank(claimant, claimant.standbyCount + 1);
     }
@@ -113,8 +118,11 @@ final class VictimSelector {
         ModelState model = replica.model;
         double sizeCost = (double) replica.memoryBytes / replica.worker.spec.getMemoryBytes();
         if (!replica.isStandby()) {
-            double pressure = replica.model.computePressureAfterEviction();
-            return ELASTIC_COST * (1 + 4 * sizeCost + pressure / (1 + pressure) + (model.replicas.size() == 1 ? 4 : 0));
+            double slots = model.residentSlots / model.replicas.size();
+            double missedSlots =
+                    Math.clamp(model.requiredSlots - (model.residentSlots - slots), 0, Math.clamp(slots, 0, 2));
+            return ELASTIC_COST * (1 + 4 * sizeCost + (model.replicas.size() == 1 ? 4 : 0))
+                    + MISSED_SLOT_COST * (1 + model.getPriorityRank()) * missedSlots;
         }
         double requestsPerMinute = 60 * model.demand.popularity.getRate(nowNanos);
         double useCost = model.replicas.size() == 1

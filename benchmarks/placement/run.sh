@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Runs the planner against simulated workers. JAVA_HOME must name a JDK 25.
+#   run.sh reactions                                   packing and reaction times, in virtual time
+#   run.sh rounds SCALE SMALL_MODELS PINNED_REPLICAS   real time per round; scale 10 is 4,000 workers
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+case "${1:-}:$#" in
+  reactions:1) class=ReactionBenchmark ;;
+  rounds:4) class=PlannerBenchmark ;;
+  *)
+    echo "usage: $0 reactions | rounds SCALE SMALL_MODELS PINNED_REPLICAS" >&2
+    exit 2
+    ;;
+esac
+installation=$(bin/build)
+mvn -q -B test-compile -pl core -am
+exec "${JAVA_HOME:?must name a JDK 25}/bin/java" -Xms2g -XX:+AlwaysPreTouch --sun-misc-unsafe-memory-access=allow \
+  -cp "core/target/test-classes:$installation/lib/*" "com.dinvale.modelpool.core.placement.$class" "${@:2}"
