@@ -32,3 +32,7 @@ For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with 
 **Priorities are set once and from outside.** An unprivileged thread cannot raise its priority again, so a process cannot start low and be promoted. A critical model's process is therefore never lowered, and only its affinity moves: onto its exclusive slot for the load, and then its compiler and collector threads move to the shared slots. The worker's own compiler threads are treated as loaders; that change came after the table.
 
 **Autogroups** make priorities meaningless between sessions, so model processes stay in their worker's session.
+
+## A failure that the priorities caused
+
+The first hang detector killed a process whose request had run for 2 s. In a run at load average 500, the workers' loops kept ticking at normal priority while their models starved at nice 10, and all eight replicas of a model were killed within a second; the checker reported P6. Replacing a starved process only adds work. Now a process with a runnable thread is charged just the CPU time that it got, so a blocked or spinning one still times out and a starved one does not.

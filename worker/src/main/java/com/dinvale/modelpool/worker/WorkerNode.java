@@ -34,7 +34,7 @@ public final class WorkerNode implements RunningNode {
     private static final long DRAIN_TICK_NANOS = 20_000_000;
 
     /** Without a leader nothing can replace a replica, so a terminating worker waits only for an election. */
-    private static final long LEADERLESS_DRAIN_NANOS = 2_000_000_000;
+    private static final long LEADERLESS_DRAIN_NANOS = 5_000_000_000L;
 
     /** After the drain timeout, the time for attempts in hand to finish. */
     private static final long FINISH_TIMEOUT_NANOS = 15_000_000_000L;

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -183,15 +184,18 @@ class ModelProcessTest {
     }
 
     @Test
-    void failsTheRunningRequestOfACrashedProcess() throws Exception {
-        worker.loadModel(worker.createModel("model", HEADER));
+    void failsTheRunningRequestsOfACrashedProcess() throws IOException {
+        worker.loadModel(worker.createModel("model", "{\"compute_ms\": 2500, \"compute\": \"wait\"}"));
         ProcessHandle process = worker.listProcesses().getFirst();
-        sendSignal("STOP", process);
-        CompletableFuture<WorkerFixture.Reply> reply = worker.sendRequest("model", INPUT);
+        var replies = Stream.generate(() -> worker.sendRequest("model", INPUT))
+                .limit(6)
+                .toList();
         assertThat(worker.isReady("model")).isTrue();
         process.destroyForcibly();
 
-        assertThat(reply.join().message().getCompleted().getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(replies)
+                .filteredOn(reply -> reply.join().message().getCompleted().getStatus() == Completed.Status.MODEL_FAILED)
+                .hasSize(2);
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.CRASHED);
         assertThat(worker.sendRequest("model", INPUT)
                         .join()
@@ -214,6 +218,36 @@ class ModelProcessTest {
         WorkerFixture.waitUntil("the process to exit", () -> !process.isAlive());
         assertThat(probe.isDone() && probe.join().message().getProbeReply().getHealthy())
                 .isFalse();
+    }
+
+    @Test
+    void keepsAProcessThatOnlyLacksACpu() throws IOException {
+        worker.loadModel(worker.createModel("model", "{\"compute_ms\": 100}").setDeadlineNanos(1));
+        BitSet cpu = new BitSet();
+        cpu.set(Linux.getAffinity().length() - 1);
+        for (String threadId : Path.of(
+                        "/proc/" + worker.listProcesses().getFirst().pid() + "/task")
+                .toFile()
+                .list()) {
+            Linux.setAffinity(Integer.parseInt(threadId), cpu);
+            Linux.setScheduling(Integer.parseInt(threadId), false, 19, 0);
+        }
+        // At nice 19 beside a spinning thread, the request needs about 7 s; the hang timeout is 2 s.
+        long endNanos = System.nanoTime() + 4_000_000_000L;
+        CompletableFuture.runAsync(
+                        () -> {
+                            Linux.setAffinity(0, cpu);
+                            worker.sendRequest("model", INPUT);
+                            while (System.nanoTime() - endNanos < 0) {
+                                Thread.onSpinWait();
+                            }
+                        },
+                        task -> Thread.ofPlatform().start(task))
+                .join();
+
+        assertThat(worker.failures).isEmpty();
+        assertThat(worker.isReady("model")).isTrue();
+        worker.listProcesses().forEach(ProcessHandle::destroyForcibly);
     }
 
     @Test

@@ -228,7 +228,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         Slot slot = slots.get(slotIndex);
         slot.completion = completion;
         slot.inputBytes = input.readableBytes();
-        slot.runningTicks = 0;
+        slot.sawTick = false;
+        slot.chargedNanos = 0;
         slot.startNanos = owner.loop.getNanos();
         Objects.requireNonNull(slot.connection).writeFrame(ModelProtocol.REQUEST, input);
     }
@@ -318,12 +319,19 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         if (process == null || stopped) {
             return;
         }
+        boolean slow = false;
+        for (Slot slot : slots) {
+            slow |= slot.completion != null && slot.sawTick;
+        }
+        long tickNanos = watchdog.chargeTick(slow ? CpuSample.readSample(process.pid()) : null);
         long inputBytes = 0;
         for (Slot slot : slots) {
             // The buffers of a request are freed just after its reply, so it counts for one more tick.
             inputBytes += slot.inputBytes;
             if (slot.completion != null) {
-                reportFinding(watchdog.checkRequest(++slot.runningTicks, model.getDeadlineNanos()));
+                slot.chargedNanos += slot.sawTick ? tickNanos : 0;
+                slot.sawTick = true;
+                reportFinding(watchdog.checkRequest(slot.chargedNanos, model.getDeadlineNanos()));
             } else {
                 slot.inputBytes = 0;
             }
@@ -363,6 +371,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
 
         int inputBytes;
         long startNanos;
-        long runningTicks;
+        boolean sawTick;
+        long chargedNanos;
     }
 }

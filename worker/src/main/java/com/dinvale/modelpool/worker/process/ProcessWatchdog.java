@@ -28,6 +28,7 @@ final class ProcessWatchdog {
     private long baseResidentBytes = -1;
     private long longestServiceNanos;
     private int stoppedTicks;
+    private @Nullable CpuSample lastCpuSample;
 
     ProcessWatchdog(long memoryBytes) {
         this.memoryBytes = memoryBytes;
@@ -64,12 +65,27 @@ final class ProcessWatchdog {
                                 + ByteSizes.formatSize(memoryBytes));
     }
 
+    /**
+     * Returns how much of the last tick counts toward the timeout of a request. A process that only lacks a CPU is not
+     * hung, and replacing it would add to the shortage, so a runnable one is charged only the CPU time that it got.
+     *
+     * @param sample null if no request has been running since the previous tick
+     */
+    long chargeTick(@Nullable CpuSample sample) {
+        CpuSample previous = lastCpuSample;
+        lastCpuSample = sample;
+        if (sample == null || !sample.runnable()) {
+            return TICK_NANOS;
+        }
+        return previous == null ? 0 : Math.clamp(sample.cpuNanos() - previous.cpuNanos(), 0, TICK_NANOS);
+    }
+
     /** A request is hung once nobody waits for it and it has taken far longer than the model's others. */
     @Nullable
-    Finding checkRequest(long runningTicks, long deadlineNanos) {
+    Finding checkRequest(long chargedNanos, long deadlineNanos) {
         long timeoutNanos =
                 Math.max(MIN_REQUEST_TIMEOUT_NANOS, Math.max(deadlineNanos, SERVICE_TIME_FACTOR * longestServiceNanos));
-        return (runningTicks - 1) * TICK_NANOS < timeoutNanos
+        return chargedNanos < timeoutNanos
                 ? null
                 : new Finding(
                         ReplicaFailure.Kind.HUNG,

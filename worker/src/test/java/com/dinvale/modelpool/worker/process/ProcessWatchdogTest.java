@@ -13,14 +13,22 @@ class ProcessWatchdogTest {
     private final ProcessWatchdog watchdog = new ProcessWatchdog(MEBIBYTE);
 
     @ParameterizedTest
-    @CsvSource({"30, 180, 5", "30, 10000, 21", "3000, 180, 61"})
-    void requestIsHungAfterTheLongestOfItsThreeLimits(long serviceMillis, long deadlineMillis, long hungTick) {
+    @CsvSource({"30, 180, 2000", "30, 10000, 10000", "3000, 180, 30000"})
+    void requestIsHungAfterTheLongestOfItsThreeLimits(long serviceMillis, long deadlineMillis, long hungMillis) {
         watchdog.recordServiceTime(serviceMillis * 1_000_000);
 
-        assertThat(watchdog.checkRequest(hungTick - 1, deadlineMillis * 1_000_000))
+        assertThat(watchdog.checkRequest(hungMillis * 1_000_000 - 1, deadlineMillis * 1_000_000))
                 .isNull();
-        assertThat(watchdog.checkRequest(hungTick, deadlineMillis * 1_000_000).kind())
+        assertThat(watchdog.checkRequest(hungMillis * 1_000_000, deadlineMillis * 1_000_000)
+                        .kind())
                 .isEqualTo(ReplicaFailure.Kind.HUNG);
+    }
+
+    @Test
+    void blockedOrSpinningProcessIsChargedTheWholeTickAndAStarvedOneItsCpuTime() {
+        assertThat(watchdog.chargeTick(new CpuSample(0, false))).isEqualTo(ProcessWatchdog.TICK_NANOS);
+        assertThat(watchdog.chargeTick(new CpuSample(900_000_000, true))).isEqualTo(ProcessWatchdog.TICK_NANOS);
+        assertThat(watchdog.chargeTick(new CpuSample(910_000_000, true))).isEqualTo(10_000_000);
     }
 
     @Test
