@@ -88,7 +88,7 @@ final class GatewayNode extends Node {
             if (!coordinator.hasLease() || coordinator.getPolicy().findModel(model) == null) {
                 return;
             }
-            PromiseChecker.Request request = world.checker.startRequest(process, model, 600 * World.MILLISECOND);
+            PromiseChecker.Request request = world.checker.startRequest(process, model, 70 * World.MILLISECOND);
             coordinator.getQuotas().acquireToken(model, new TokenCallback() {
                 @Override
                 public void onTokenGranted() {

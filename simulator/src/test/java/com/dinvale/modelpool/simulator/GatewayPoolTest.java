@@ -10,6 +10,7 @@ import java.util.*;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted faults on the production lease and quota classes. The world checks P3 and P5 after every event. */
@@ -214,6 +215,22 @@ class GatewayPoolTest {
 
         assertThat(offerRequests(isolated, 90, 5)).isEqualTo(450);
         assertThat(offerRequests(isolated, 1000, 2)).isBetween(200L, 226L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 200", "1, 200", "2, 200", "3, 200", "0, 380", "1, 380", "2, 380", "3, 380", "0, 850", "1, 850", "2, 850",
+        "3, 850"
+    })
+    void stalledGatewayCostsACriticalModelWithinItsQuotaNothing(int stalledIndex, long stallMillis) {
+        startPool(4, operator.createModel(MODEL, 360, 45).setPriority(Priority.CRITICAL));
+        GatewayNode loaded = world.gateways.get((stalledIndex + 1) % 4);
+        offerRequests(loaded, 300, 5);
+
+        GatewayNode stalled = world.gateways.get(stalledIndex);
+        stalled.setPaused(true);
+        world.time.schedule(stallMillis * MILLISECOND, () -> stalled.setPaused(false));
+        assertThat(offerRequests(loaded, 300, 6)).isEqualTo(1800);
     }
 
     @Test

@@ -154,12 +154,13 @@ class CoordinationTest {
     @Test
     void gatewaysServeAndRelayThePolicyWithoutControllers() throws InterruptedException {
         String digest = deployModel(1000, 250);
-        long revision = cluster.getStatus().path("revision").asLong();
+        double revision = cluster.readMetric("gateway-0", "modelpool_gateway_policy_revision");
+        assertThat(revision).isPositive();
         cluster.getProcesses().killNode(CONTROLLER);
         try {
             // Longer than a lease, so only the gateways' majority can have renewed it.
             Thread.sleep(5000);
-            GATEWAYS.forEach(gateway -> checkResult(cluster.sendInference(gateway, MODEL, "input"), digest));
+            GATEWAYS.forEach(gateway -> waitForResult(gateway, digest));
 
             cluster.getProcesses().killNode("gateway-2");
             cluster.restartNode("gateway-2", true);
@@ -194,8 +195,12 @@ class CoordinationTest {
             stopped.forEach(gateway ->
                     TestCluster.waitUntil("the removal of " + gateway, () -> removeGateway(gateway, true) != 409));
             waitForResult("gateway-2", replaceDigest(1000, 250));
-            assertThat(cluster.getAdminClient().getJson("/v1/gateways").findValuesAsString("id"))
-                    .containsExactly("gateway-2");
+            TestCluster.waitUntil(
+                    "only gateway-2 in the list",
+                    () -> cluster.getAdminClient()
+                            .getJson("/v1/gateways")
+                            .findValuesAsString("id")
+                            .equals(List.of("gateway-2")));
         } finally {
             stopped.forEach(gateway -> cluster.restartNode(gateway, false));
         }

@@ -22,6 +22,9 @@ public final class QuotaManager {
 
     private static final long RECOVERY_NANOS = 2_000_000_000;
 
+    /** Heartbeats and ticks come every 100 ms, so a longer gap is a stall, during which tokens overflow unused. */
+    private static final long STALL_NANOS = 200_000_000;
+
     private final String gatewayId;
     private final Scheduler clock;
     private final LongSupplier leaseExpiryNanos;
@@ -42,7 +45,8 @@ public final class QuotaManager {
     private boolean draining;
     private double ownShare;
     private long nextExpiryNanos = Long.MAX_VALUE;
-    private long degradedUntilNanos = Long.MAX_VALUE;
+    private long degradedUntilNanos;
+    private long lastTickNanos;
     private long lastId;
     private long sentEntryCount;
     private long waitedRequestCount;
@@ -154,11 +158,12 @@ public final class QuotaManager {
         }
         double reachableShare = ownShare;
         for (PeerSession session : sessions.values()) {
-            reachableShare += session.isInContact(nowNanos) ? session.share : 0;
+            reachableShare += nowNanos - session.lastHeardNanos < STALL_NANOS ? session.share : 0;
         }
-        if (reachableShare < 0.999 || degradedUntilNanos == Long.MAX_VALUE) {
-            degradedUntilNanos = nowNanos + RECOVERY_NANOS;
+        if (reachableShare < 0.999 || nowNanos - lastTickNanos > STALL_NANOS) {
+            markDegraded(nowNanos);
         }
+        lastTickNanos = nowNanos;
         aggregatedModels.removeIf(model -> !model.maintainAggregate(nowNanos));
     }
 
@@ -275,7 +280,11 @@ public final class QuotaManager {
 
     /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
     boolean isDegraded(long nowNanos) {
-        return nowNanos < degradedUntilNanos;
+        return nowNanos < degradedUntilNanos || nowNanos - lastTickNanos > STALL_NANOS;
+    }
+
+    void markDegraded(long nowNanos) {
+        degradedUntilNanos = nowNanos + RECOVERY_NANOS;
     }
 
     void addAggregatedModel(ModelQuota model) {

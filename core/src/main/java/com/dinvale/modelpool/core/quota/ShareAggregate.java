@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The aggregator's side of one model: the shares that it has borrowed, and the tokens that it has granted from them. */
 final class ShareAggregate {
-    private static final long COLLECTION_TIMEOUT_NANOS = 50_000_000;
+    private static final long COLLECTION_TIMEOUT_NANOS = 40_000_000;
     private static final long OVERLOAD_WINDOW_NANOS = 100_000_000;
     private static final int SUSTAINED_WINDOW_COUNT = 10;
     private static final int MIN_OVERLOAD_REFUSALS = 20;
@@ -104,12 +104,18 @@ final class ShareAggregate {
                     && manager.getSessions().stream()
                             .allMatch(peer -> lenders.contains(peer) || !peer.isInContact(nowNanos))) {
                 finishCollection(nowNanos);
+            } else if (collecting) {
+                answerDeferredRequests(nowNanos);
             }
         }
     }
 
     private void finishCollection(long nowNanos) {
         collecting = false;
+        answerDeferredRequests(nowNanos);
+    }
+
+    private void answerDeferredRequests(long nowNanos) {
         answerDeferredRequest(null, localAccount, nowNanos);
         accounts.forEach((peer, account) -> answerDeferredRequest(peer, account, nowNanos));
     }

@@ -19,6 +19,10 @@ final class TokenBorrower {
     private static final int MIN_PREFETCH_COUNT = 4;
     private static final long IDLE_NANOS = 20_000_000;
     private static final long REPLY_TIMEOUT_NANOS = 250_000_000;
+
+    /** A refusal must be quick, also when the aggregator has died or stalls. */
+    private static final long WAIT_TIMEOUT_NANOS = 60_000_000;
+
     private static final long MAX_EMPTY_NANOS = 100_000_000;
     private static final int MAX_WAITERS = 8192;
 
@@ -87,12 +91,19 @@ final class TokenBorrower {
         } else if (!refused && model.isCritical()) {
             granted = true;
             debtCount++;
+            if (isReplyOverdue(nowNanos)) {
+                // The stalled aggregator's bucket overflows meanwhile, so charging this debt would refuse later
+                // requests.
+                debtCount = 0;
+                manager.markDegraded(nowNanos);
+            }
         } else if (!refused) {
             PeerSession target = requestId != 0 ? aggregator : model.findAggregator(nowNanos);
             refused = waiters.size()
                             >= Math.min(
                                     MAX_WAITERS,
                                     model.getBurst() + model.getPolicy().getQuotaRate() * 0.01)
+                    || isReplyOverdue(nowNanos)
                     || (target != null && !target.isInContact(nowNanos));
             if (!refused) {
                 firstWaitNanos = waiters.isEmpty() ? nowNanos : firstWaitNanos;
@@ -107,6 +118,10 @@ final class TokenBorrower {
         } else if (refused) {
             model.denyToken(callback, Long.MAX_VALUE);
         }
+    }
+
+    private boolean isReplyOverdue(long nowNanos) {
+        return requestId != 0 && nowNanos - requestNanos >= WAIT_TIMEOUT_NANOS;
     }
 
     private void recordAttempt(long nowNanos) {
@@ -137,7 +152,9 @@ final class TokenBorrower {
     private void scheduleRequest(long nowNanos) {
         long dueNanos;
         if (requestId != 0) {
-            dueNanos = requestNanos + REPLY_TIMEOUT_NANOS;
+            dueNanos = Math.min(
+                    requestNanos + REPLY_TIMEOUT_NANOS,
+                    waiters.isEmpty() ? Long.MAX_VALUE : firstWaitNanos + WAIT_TIMEOUT_NANOS);
         } else if (!waiters.isEmpty()) {
             dueNanos = requestNanos + REQUEST_INTERVAL_NANOS;
         } else if (debtCount > 0 || getPrefetchCount(nowNanos) > 0) {
@@ -164,6 +181,9 @@ final class TokenBorrower {
         }
         if (requestId != 0 && nowNanos >= requestNanos + REPLY_TIMEOUT_NANOS) {
             requestId = 0;
+        }
+        if (nowNanos >= firstWaitNanos + WAIT_TIMEOUT_NANOS) {
+            requestedWaiterCount = 0;
             denyWaiters(waiters.size());
         }
         if (requestId == 0) {
@@ -230,12 +250,10 @@ final class TokenBorrower {
             tokenCount--;
             model.grantToken(waiters.remove(), nowNanos);
         }
-        if (tokenCount > 0 || reply.getNotAggregating() || reply.getClosing()) {
-            // The tokens came too late, or the aggregator has changed: ask again, up to the timeout.
-            denyWaiters(nowNanos - firstWaitNanos < REPLY_TIMEOUT_NANOS ? 0 : waiters.size());
-        } else {
+        // If the aggregator has changed, the waiters are asked for again, up to their timeout.
+        if (!reply.getNotAggregating() && !reply.getClosing()) {
             denyWaiters(nowNanos < emptyUntilNanos || reply.getOverloaded() ? waiters.size() : unansweredCount);
-            firstWaitNanos = requestNanos;
+            firstWaitNanos = Math.max(firstWaitNanos, requestNanos);
         }
         scheduleRequest(nowNanos);
     }
