@@ -43,20 +43,22 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
 
     @Override
     public @Nullable Target<P> selectTarget(Call<P> call, long nowNanos) {
-        Target<P> best = selectRecent(idleReplicas, call, nowNanos);
+        // Under light load any idle replica will do, and taking turns keeps all of them warm for a surge.
+boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < replicas.size();
+Target<P> best = selectFirst(lightLoad ? idleReplicas : idleReplicas.reversed(), call, nowNanos);
         if (best != null && best.queuePosition() == 0 && !best.replica().suspect) {
             return best;
         }
-        Target<P> shallow = selectRecent(shallowReplicas, call, nowNanos);
+        Target<P> shallow = selectFirst(shallowReplicas.reversed(), call, nowNanos);
         best = shallow != null ? shallow.selectBetter(best) : best;
         Target<P> sampled = sampleReplicas(replicas, call, nowNanos, route.context.random);
         return sampled != null ? sampled.selectBetter(best) : best;
     }
 
-    private @Nullable Target<P> selectRecent(SequencedSet<Replica<P>> candidates, Call<P> call, long nowNanos) {
+    private @Nullable Target<P> selectFirst(SequencedSet<Replica<P>> candidates, Call<P> call, long nowNanos) {
         Target<P> best = null;
         int count = 0;
-        for (Replica<P> replica : candidates.reversed()) {
+        for (Replica<P> replica : candidates) {
             if (call.acceptsReplica(replica, nowNanos)) {
                 best = evaluateReplica(replica, nowNanos).selectBetter(best);
             }
