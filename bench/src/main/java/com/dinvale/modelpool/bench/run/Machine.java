@@ -87,10 +87,11 @@ public final class Machine {
             return sets;
         }
         boolean roomy = !coresPerWorker && cpus.size() >= 7 * pool.gateways();
-        sets.put(GENERATOR, takeCpus(cpus, roomy ? 4 : 2));
+        sets.put(GENERATOR, takeCpus(cpus, roomy ? 3 : 2));
         sets.put(NodeRole.CONTROLLER.getLabel(), takeCpus(cpus, 2));
-        // A gateway's second core takes its compiler and collector threads.
-        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, takeCpus(cpus, roomy ? 2 : 1)));
+        // One further core, which all gateways share, takes their compiler and collector threads.
+        String sharedCpu = roomy ? "," + takeCpus(cpus, 1) : "";
+        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, takeCpus(cpus, 1) + sharedCpu));
         if (coresPerWorker) {
             workload.listNodeIds(NodeRole.WORKER).forEach(id -> sets.put(id, takeCpus(cpus, pool.workerSlots())));
         }

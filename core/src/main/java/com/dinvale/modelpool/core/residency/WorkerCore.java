@@ -160,7 +160,13 @@ public final class WorkerCore<P> {
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setSlotCount(spec.getSlotCount())
-                .addAllReplicas(residency.listReplicas(true))
+                // Gateways do not route by class, so a surge that reclassifies every replica sends them nothing.
+                .addAllReplicas(residency.listReplicas(true).stream()
+                        .map(replica -> replica.toBuilder()
+                                .clearReplicaClass()
+                                .clearReservedShare()
+                                .build())
+                        .toList())
                 .build());
     }
 

@@ -54,9 +54,7 @@ final class Attempt<P> {
         long transitNanos = context.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
         if (target.mode() == DispatchMode.QUEUE) {
             setTimeout(
-                    Math.max(
-                            route.getMinDetectionNanos(),
-                            transitNanos + target.waitNanos() + route.getServiceTimeoutNanos()),
+                    transitNanos + target.waitNanos() + route.getServiceTimeoutNanos() + route.getMinDetectionNanos(),
                     this::checkProgress);
         } else {
             setTimeout(transitNanos, this::onReplyOverdue);
@@ -157,10 +155,10 @@ final class Attempt<P> {
         } else if (replica.exclusiveSlots > 0) {
             onReplyOverdue();
         } else {
-            replica.startProbe();
-            setTimeout(
-                    Math.max(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), remainingNanos / 8),
-                    this::checkProgress);
+            long intervalNanos =
+                    Math.max(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), remainingNanos / 8);
+            replica.probeIfQuiet(intervalNanos);
+            setTimeout(intervalNanos, this::checkProgress);
         }
     }
 

@@ -44,8 +44,8 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
     @Override
     public @Nullable Target<P> selectTarget(Call<P> call, long nowNanos) {
         // Under light load any idle replica will do, and taking turns keeps all of them warm for a surge.
-boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < replicas.size();
-Target<P> best = selectFirst(lightLoad ? idleReplicas : idleReplicas.reversed(), call, nowNanos);
+        boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < replicas.size();
+        Target<P> best = selectFirst(lightLoad ? idleReplicas : idleReplicas.reversed(), call, nowNanos);
         if (best != null && best.queuePosition() == 0 && !best.replica().suspect) {
             return best;
         }

@@ -35,6 +35,7 @@ final class Replica<P> {
 
     private int consecutiveFailureCount;
     private boolean unresponsive;
+    private long healthyNanos;
     private Scheduler.@Nullable Timer probeTimer;
 
     Replica(WorkerConnection<P> worker, ModelRoute<P> route, String digest, int exclusiveSlots, int sharedSlots) {
@@ -44,6 +45,7 @@ final class Replica<P> {
         this.exclusiveSlots = exclusiveSlots;
         this.sharedSlots = sharedSlots;
         backoffEndNanos = route.context.scheduler.getNanos();
+        healthyNanos = backoffEndNanos;
     }
 
     int getSlotCount() {
@@ -67,8 +69,15 @@ final class Replica<P> {
         startProbe();
     }
 
+    /** Starts a probe, unless something has passed through the model process within {@code intervalNanos}. */
+    void probeIfQuiet(long intervalNanos) {
+        if (route.context.scheduler.getNanos() - healthyNanos >= intervalNanos) {
+            startProbe();
+        }
+    }
+
     /** Sends a probe through the model process, unless one is under way. */
-    void startProbe() {
+    private void startProbe() {
         if (probeTimer == null && !removed) {
             long sentNanos = route.context.scheduler.getNanos();
             worker.sendProbe(this);
@@ -124,6 +133,7 @@ final class Replica<P> {
     }
 
     private void markHealthy() {
+        healthyNanos = route.context.scheduler.getNanos();
         cancelProbe();
         unresponsive = false;
         if (suspect && !removed) {
