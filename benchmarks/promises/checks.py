@@ -1,0 +1,254 @@
+"""Checks a history against the promises. Each check returns a summary and its violations."""
+
+import bisect
+import hashlib
+import json
+from collections import Counter
+from collections.abc import Iterable
+
+from history import History, Request
+from workload import MODELS
+
+Verdict = tuple[str, list[str]]
+PROPAGATION_SECONDS = 5
+# A gateway without the new policy serves for one more lease of 4 s, and docs/quotas.md allows 0.3 s beyond that.
+QUOTA_CHANGE_SECONDS = 4.3
+# Allowance for the network and for scheduling between the gateway's timers and the client.
+CLIENT_DELAY_SECONDS = 0.1
+OUTCOMES = {
+    **dict.fromkeys(("QUOTA_EXCEEDED", "NO_CAPACITY", "MODEL_LOADING"), ("overload", 429)),
+    **dict.fromkeys(("POLICY_STALE", "DRAINING"), ("overload", 503)),
+    **dict.fromkeys(("DEADLINE", "WORKER_LOST", "MODEL_FAILED", "DIGEST_REVOKED"), ("fallback", 504)),
+}
+
+
+def compute_percentile(values: Iterable[float], fraction: float) -> float:
+    ordered = sorted(values)
+    return ordered[min(len(ordered) - 1, int(len(ordered) * fraction))] if ordered else float("inf")
+
+
+def count_reasons(requests: Iterable[Request]) -> dict[str, int]:
+    return dict(Counter(request.reason for request in requests).most_common())
+
+
+def has_healthy_gateway(history: History, request: Request) -> bool:
+    return not history.find_faults(request.gateway, request.sent - 1, request.received)
+
+
+def select_requests(history: History, phase_name: str, model: str) -> list[Request]:
+    """Returns the requests for model that were sent in the phase to a gateway without a fault."""
+    return [
+        request
+        for phase in history.phases
+        if phase.kind == phase_name
+        for request in history.requests
+        if request.model == model and phase.start <= request.sent <= phase.end and has_healthy_gateway(history, request)
+    ]
+
+
+def is_valid_reply(history: History, request: Request) -> bool:
+    reply = json.loads(request.body)
+    if request.status == 200:
+        model, header = history.artifacts.get(reply["model_version"], ("", ""))
+        return bool(
+            model == request.model == reply["model_name"]
+            and reply["id"] == request.payload
+            and reply["parameters"]["digest"] == reply["model_version"]
+            and reply["outputs"][0]["data"] == [hashlib.sha256((header + request.payload).encode()).hexdigest()]
+        )
+    outcome = request.headers.get("modelpool-outcome")
+    # A gateway that has just started has no policy, so it cannot name the fallback.
+    fallbacks = {MODELS[request.model].fallback}
+    if request.reason == "POLICY_STALE" and any(
+        fault.kind in ("kill", "terminate", "empty-disk")
+        for fault in history.find_faults(request.gateway, request.sent, request.received)
+    ):
+        fallbacks.add(None)
+    return (
+        OUTCOMES.get(request.reason) == (outcome, request.status)
+        and reply["error"].startswith(request.reason)
+        and request.model in reply["error"]
+        and ("retry-after" in request.headers) == (outcome == "overload")
+        and request.headers.get("modelpool-fallback") in fallbacks
+    )
+
+
+def check_replies(history: History) -> Verdict:
+    """P1: one well-formed, right reply, unless the gateway's process ended."""
+    violations = []
+    for request in history.requests:
+        if request.status == 0:
+            faults = history.find_faults(request.gateway, request.sent, request.received)
+            if not any(fault.kind in ("kill", "terminate", "empty-disk") for fault in faults):
+                violations.append(f"no reply: {request}")
+        elif not is_valid_reply(history, request):
+            violations.append(f"invalid reply: {request}")
+    return f"{len(history.requests)} requests: {count_reasons(history.requests)}", violations
+
+
+def check_deadlines(history: History) -> Verdict:
+    """P1: a running gateway replies by the model's deadline."""
+    delays = [
+        (request.received - request.sent - MODELS[request.model].deadline_ms / 1000, request)
+        for request in history.requests
+        if request.status
+        and not any(
+            fault.kind not in ("isolate", "cut-controllers")
+            for fault in history.find_faults(request.gateway, request.sent - 1, request.received)
+        )
+    ]
+    late = [f"{delay:.3f} s late: {request}" for delay, request in delays if delay > CLIENT_DELAY_SECONDS]
+    return f"{len(delays)} replies, at most {max(delay for delay, _ in delays):.3f} s after the deadline", late
+
+
+def check_latency(history: History) -> Verdict:
+    """P2, over all offered requests: one without a result counts as infinitely slow."""
+    requests = select_requests(history, "surge", "critical")
+    p99 = compute_percentile((r.received - r.scheduled if r.status == 200 else float("inf") for r in requests), 0.99)
+    return f"p99 {p99 * 1000:.0f} ms, {count_reasons(requests)}", [f"p99 is {p99:.3f} s"] if p99 > 0.18 else []
+
+
+def count_tokens(history: History, model: str, time: float) -> float:
+    """Returns the tokens that the model's quota can have produced up to time, from an arbitrary origin."""
+    if model != "limited":
+        return MODELS[model].quota_rate * time
+    rate, previous_time, token_count = MODELS[model].quota_rate, 0.0, 0.0
+    steps: list[tuple[float, float]] = []
+    for change in (change for change in history.changes if change.kind == "quota"):
+        if float(change.value) == rate:  # A raise counts from its first attempt, and cancels a pending reduction.
+            steps = [step for step in steps if step[0] < change.start] + [(change.start, rate)]
+        else:
+            steps.append((change.acknowledged + QUOTA_CHANGE_SECONDS, float(change.value)))
+    for step_time, step_rate in (step for step in steps if step[0] < time):
+        token_count += rate * (step_time - previous_time)
+        rate, previous_time = step_rate, step_time
+    return token_count + rate * (time - previous_time)
+
+
+def find_quota_excess(history: History, model: str) -> tuple[float, float]:
+    """Returns the largest excess of admissions over the bound in any interval, and that interval's start.
+
+    A request counts toward an interval only if it was both sent and answered within it, so delays cause no excess.
+    """
+    admitted = [request for request in history.requests if request.model == model and request.status in (200, 504)]
+    ends: list[float] = []
+    worst = (-float(MODELS[model].burst), 0.0)
+    for request in sorted(admitted, key=lambda request: -request.sent):
+        bisect.insort(ends, count_tokens(history, model, request.received))
+        excess = max(count - end for count, end in enumerate(ends, 1)) + count_tokens(history, model, request.sent)
+        worst = max(worst, (excess - MODELS[model].burst, request.sent))
+    return worst
+
+
+def check_quotas(history: History) -> Verdict:
+    """P3 and the quota bound."""
+    excesses = {name: find_quota_excess(history, name) for name in MODELS if name != "critical"}
+    violations = [
+        f"{name}: {excess:.2f} too many from {at:.1f}" for name, (excess, at) in excesses.items() if excess > 0
+    ]
+    refusals = [r for r in select_requests(history, "surge", "bulk") if r.reason == "QUOTA_EXCEEDED"]
+    p99 = compute_percentile((request.received - request.sent for request in refusals), 0.99)
+    if p99 > CLIENT_DELAY_SECONDS:
+        violations.append(f"p99 of refusals is {p99:.3f} s")
+    margin = -max(excess for excess, _ in excesses.values())
+    return f"closest to the bound {margin:.2f} requests; {len(refusals)} refusals, p99 {p99 * 1000:.0f} ms", violations
+
+
+def check_durability(history: History) -> Verdict:
+    """P4: no read misses a change that was acknowledged, or read, before it began."""
+    known = [(sample.end, sample.values) for sample in history.pool_samples]
+    for change in history.changes:
+        marker = int(change.value) if change.kind == "marker" else 0
+        known.append((change.acknowledged, {"revision": change.revision, "marker": marker}))
+    violations = [
+        f"stale read: {sample}"
+        for sample in history.pool_samples
+        if any(at < sample.start and any(sample.values[key] < values[key] for key in values) for at, values in known)
+    ]
+    return f"{len(history.changes)} changes, {len(history.pool_samples)} reads", violations
+
+
+def check_propagation(history: History) -> Verdict:
+    """P4: a worker that has reached a controller or a gateway for 5 s has every change older than that."""
+    violations = []
+    worst_lag = 0.0
+    for sample in history.worker_samples:
+        missing = [c.acknowledged for c in history.changes if c.revision > sample.values["revision"]]
+        faults = history.find_faults(sample.source, 0, sample.end)
+        recoveries = [f.end for f in faults if f.subject == sample.source and f.kind != "cut-controllers"]
+        lag = sample.start - max([min(missing, default=sample.start), *recoveries])
+        worst_lag = max(worst_lag, lag)
+        if lag > PROPAGATION_SECONDS:
+            violations.append(f"{lag:.1f} s behind: {sample}")
+    return f"{len(history.worker_samples)} samples, longest lag {worst_lag:.2f} s", violations
+
+
+def check_revocations(history: History) -> Verdict:
+    """P5: a digest gives no result between a revocation's acknowledgement and its next approval."""
+    results = [r for r in history.requests if r.model == "versioned" and r.status == 200]
+    revocations = [change for change in history.changes if change.kind == "revoke"]
+    violations = []
+    for revocation in revocations:
+        approvals = (c.start for c in history.changes if c.kind == "approve" and c.value == revocation.value)
+        end = min((start for start in approvals if start > revocation.start), default=float("inf"))
+        violations += [
+            f"revoked digest: {request}"
+            for request in results
+            if revocation.acknowledged < request.sent and request.received < end and revocation.value in request.body
+        ]
+    return f"{len(revocations)} revocations, {len(results)} results", violations
+
+
+def check_reserves(history: History) -> Verdict:
+    """P6: a reserve lacks at most one ready replica for each worker with a fault in the last 10 s."""
+    violations = []
+    sample_count = 0
+    for sample in history.replica_samples:
+        if history.find_faults("controller", sample.start - 3, sample.end):
+            continue  # A new leader has not heard from every worker yet.
+        sample_count += 1
+        faulty_workers = {fault.subject for fault in history.find_faults("worker", sample.start - 10, sample.end)}
+        is_revoking = any(c.kind == "revoke" and c.start < sample.end < c.acknowledged + 10 for c in history.changes)
+        for name, model in MODELS.items():
+            ready_count = sum(key.startswith(f"{name} ") for key in sample.values)
+            if ready_count + len(faulty_workers) < model.reserved_replicas and not (
+                name == "versioned" and is_revoking
+            ):
+                violations.append(f"{name} has {ready_count} ready replicas at {sample.start:.1f}")
+    return f"{sample_count} samples", violations
+
+
+def check_availability(history: History) -> Verdict:
+    """P7: gateways without a fault answer 99% of the reserved models' requests, and keep their lease."""
+    summaries, violations = [], []
+    for phase in ("maintenance", "outage", "disks", "recovered"):
+        requests = select_requests(history, phase, "critical") + select_requests(history, phase, "versioned")
+        reasons = count_reasons(requests)
+        summaries.append(f"{phase} {reasons}")
+        if not requests or reasons.get("RESULT", 0) < 0.99 * len(requests) or "POLICY_STALE" in reasons:
+            violations.append(summaries[-1])
+    return "; ".join(summaries), violations
+
+
+def report_verdicts(history: History) -> bool:
+    """Prints every verdict, and returns whether all promises hold."""
+    delay = compute_percentile((request.sent - request.scheduled for request in history.requests), 0.99)
+    print(f"commit {history.commit}, faults {dict(Counter(fault.kind for fault in history.faults))}")
+    print(f"load average up to {max(history.load_averages):.0f}, p99 delay of the load generator {delay * 1000:.0f} ms")
+    verdicts = {
+        "scenario": ("every node recovers and every change is acknowledged", history.errors),
+        "P1 replies": check_replies(history),
+        "P1 deadlines": check_deadlines(history),
+        "P2 latency": check_latency(history),
+        "P3 quotas": check_quotas(history),
+        "P4 durability": check_durability(history),
+        "P4 propagation": check_propagation(history),
+        "P5 revocations": check_revocations(history),
+        "P6 reserves": check_reserves(history),
+        "P7 availability": check_availability(history),
+    }
+    for name, (summary, violations) in verdicts.items():
+        print(f"{f'FAIL ({len(violations)})' if violations else 'PASS'} {name}: {summary}")
+        for violation in violations[:5]:
+            print(f"    {violation}")
+    return not any(violations for _, violations in verdicts.values())

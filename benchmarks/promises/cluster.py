@@ -1,0 +1,173 @@
+"""Controls a local cluster through the command line, cluster.json and the admin API."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from history import Change, History, Interval, Sample
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+RECOVERY_TIMEOUT_SECONDS = 90
+Pool = dict[str, dict[str, Any]]
+
+
+def run_command(*arguments: str | Path) -> str:
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def run_modelpool(*arguments: str | Path) -> str:
+    return run_command(REPOSITORY / "bin/modelpool", *arguments)
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {RECOVERY_TIMEOUT_SECONDS} s: {description}")
+        time.sleep(0.1)
+
+
+class Cluster:
+    def __init__(self, directory: Path, history: History) -> None:
+        manifest = json.loads((directory / "cluster.json").read_text())
+        self.directory = directory
+        self.history = history
+        self.nodes: dict[str, dict[str, Any]] = {node["id"]: node for node in manifest["nodes"]}
+        self.token = Path(manifest["admin_token_file"]).read_text().strip()
+        self.leader = "controller-0"
+
+    def list_nodes(self, role: str) -> list[str]:
+        return [node for node, entry in self.nodes.items() if entry["role"] == role]
+
+    def call_http(
+        self, node: str, path: str, body: str | None = None, revision: int | None = None, timeout: float = 2
+    ) -> tuple[int, str]:
+        """Sends a GET, or a PUT of body with If-Match: revision. Returns status 0 if there is no reply."""
+        headers = {"Authorization": f"Bearer {self.token}"} if path.startswith("/v1/") else {}
+        if revision is not None:
+            headers["If-Match"] = str(revision)
+        with contextlib.closing(http.client.HTTPConnection(self.nodes[node]["http"], timeout=timeout)) as connection:
+            try:
+                connection.request("GET" if body is None else "PUT", path, body, headers)
+                response = connection.getresponse()
+                return response.status, response.read().decode()
+            except (OSError, http.client.HTTPException) as error:
+                return 0, repr(error)
+
+    def read_pool(self, controller: str) -> tuple[int, Pool] | None:
+        start = time.monotonic()
+        status, body = self.call_http(controller, "/v1/pool")
+        if status != 200:
+            return None
+        reply = json.loads(body)
+        pool = {model["name"]: model for model in reply["models"]}
+        marker = int(pool["marker"]["quota"]["rate"]) if "marker" in pool else 0
+        values = {"revision": reply["revision"], "marker": marker}
+        self.history.pool_samples.append(Sample(controller, start, time.monotonic(), values))
+        return reply["revision"], pool
+
+    def change_pool(self, kind: str, value: str, edit: Callable[[Pool], object]) -> None:
+        """Repeats an idempotent edit until it is acknowledged. If-Match keeps a delayed attempt from applying later."""
+        change = Change(kind, value, time.monotonic())
+        self.history.changes.append(change)
+
+        def attempt_change() -> bool:
+            controller = random.choice(self.list_nodes("controller"))
+            current = self.read_pool(controller)
+            if current is None:
+                return False
+            revision, pool = current
+            edit(pool)
+            path = "/v1/pool?reapprove" if kind == "approve" else "/v1/pool"
+            status, body = self.call_http(controller, path, json.dumps({"models": list(pool.values())}), revision, 8)
+            if status == 200:
+                change.acknowledged, change.revision = time.monotonic(), json.loads(body)["revision"]
+            elif status not in (0, 412, 503):
+                raise RuntimeError(f"{kind} {value}: status {status}, {body}")
+            return status == 200
+
+        wait_until(f"acknowledgement of {kind} {value}", attempt_change)
+
+    def signal_node(self, node: str, signal_number: int) -> None:
+        os.killpg(self.nodes[node]["pid"], signal_number)
+
+    def signal_model_processes(self, worker: str, signal_number: int) -> None:
+        """Signals the worker's children, but not the worker."""
+        now = time.monotonic()
+        self.history.faults.append(Interval("model-processes", worker, now, now))
+        for child in run_command("pgrep", "-P", str(self.nodes[worker]["pid"])).split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(child), signal_number)
+
+    def has_exited(self, node: str) -> bool:
+        try:
+            return "Threads:\t1\n" in Path(f"/proc/{self.nodes[node]['pid']}/status").read_text()
+        except OSError:
+            return True
+
+    def copy_disk(self, node: str) -> None:
+        """Saves a crash-consistent copy of the node's data directory for the fault old-disk."""
+        with self.inject_fault("pause", [node]):
+            run_command("cp", "-a", self.nodes[node]["data_dir"], self.directory / f"{node}.old")
+
+    def restart_node(self, node: str, kind: str) -> None:
+        entry = self.nodes[node]
+        wait_until(f"exit of {node}", lambda: self.has_exited(node))
+        if kind in ("empty-disk", "old-disk"):
+            shutil.rmtree(entry["data_dir"], ignore_errors=True)
+        if kind == "old-disk":
+            run_command("cp", "-a", self.directory / f"{node}.old", entry["data_dir"])
+        with Path(entry["log_file"]).open("a") as log:
+            entry["pid"] = subprocess.Popen(entry["command"], stdout=log, stderr=log, process_group=0).pid
+
+    def change_routes(self, action: str, nodes: list[str], peers: list[str]) -> None:
+        """Adds or deletes blackhole routes between nodes and peers, in their own namespaces. Clients reach both."""
+        for sources, destinations in ((nodes, peers), (peers, nodes)):
+            hosts = [self.nodes[node]["http"].split(":")[0] for node in destinations]
+            batch = "".join(f"route {action} blackhole {host}/32\n" for host in hosts)
+            for source in sources:
+                command = ["ip", "-n", self.nodes[source]["namespace"], "-batch", "-"]
+                subprocess.run(command, input=batch, text=True, check=True)
+
+    @contextlib.contextmanager
+    def inject_fault(self, kind: str, nodes: list[str]) -> Iterator[None]:
+        """Holds a fault for the with block, then undoes it and waits until restarted nodes are ready.
+
+        kind is pause, isolate (from every other node), cut-controllers, or one that ends in a restart: terminate,
+        kill, empty-disk, old-disk. A suffix "/ID" limits the disk fault to the node ID; the others are only killed.
+        """
+        print(f"{time.strftime('%T')} {kind} {' '.join(nodes)}", flush=True)
+        kind, _, disk_node = kind.partition("/")
+        faults = [Interval(kind, node, time.monotonic()) for node in nodes]
+        self.history.faults.extend(faults)
+        if kind in ("isolate", "cut-controllers"):
+            peers = [node for node in (self.nodes if kind == "isolate" else self.list_nodes("controller"))]
+            peers = [node for node in peers if node not in nodes]
+            self.change_routes("add", nodes, peers)
+            yield
+            self.change_routes("delete", nodes, peers)
+        else:
+            for node in nodes:
+                self.signal_node(node, {"pause": signal.SIGSTOP, "terminate": signal.SIGTERM}.get(kind, signal.SIGKILL))
+            yield
+            for node in nodes:
+                if kind == "pause":
+                    self.signal_node(node, signal.SIGCONT)
+                else:
+                    self.restart_node(node, kind if disk_node in ("", node) else "kill")
+            if kind != "pause":
+                wait_until(f"readiness of {nodes} after {kind}", lambda: all(map(self.is_ready, nodes)))
+        for fault in faults:
+            fault.end = time.monotonic()
+
+    def is_ready(self, node: str) -> bool:
+        return self.call_http(node, "/v2/health/ready")[0] == 200
