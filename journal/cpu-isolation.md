@@ -4,7 +4,7 @@ A receipt burns 30 ms on a two-core worker that also runs invoices, hashes 2 GiB
 
 ## Measurement
 
-`CpuIsolationBenchmark` (in the worker's tests) runs on two CPUs under `taskset`. It times 100 critical requests alone, and then 400 while a bulk model saturates the shared slot and a loader hashes and loads 2 GiB without a break. There were three runs of each row, on a virtual machine that other work was using: alone, p99 ranged from 34 to 42 ms, and p50 was 32 ms.
+`taskset -c 2,3 benchmarks/worker/run CpuIsolationBenchmark NICE 2` runs on two CPUs. It times 100 critical requests alone, and then 400 while a bulk model saturates the shared slot and a loader hashes and loads 2 GiB without a break. There were three runs of each row, on a virtual machine that other work was using: alone, p99 ranged from 34 to 42 ms, and p50 was 32 ms.
 
 | Mechanism | Busy p50, ms | Busy p99, ms | Bulk requests/s | Hash and load, s |
 |---|---|---|---|---|
@@ -22,6 +22,20 @@ For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with 
 - Affinity removes that too. It costs the other models the idle quarter of the exclusive CPU, which is what "never lent" means.
 - I expected the longer slice (Linux 6.12 lets a waking thread with a shorter slice preempt) to match `SCHED_IDLE`. It gained about 1 ms, which is near the noise. It stays because it is a field of the same system call.
 - `SCHED_IDLE` is best by 1 to 3 ms, but any other busy process then starves every non-critical model: a loader in that class hashed 4 MB/s on a busy core. That is a bad default for a laptop or a CI machine, so it is `--cpu-isolation idle`.
+
+## On a cluster
+
+`bin/modelpool bench benchmarks/worker/burn-surge.json --compute burn --size-scale 1 --warm-up 5`: five two-core workers, 30 receipts/s, and an invoice surge that loads three real 2 GiB replicas. One run, on the shared machine.
+
+| | Result |
+|---|---|
+| Receipts | 919 of 919 in time; p50 33.3 ms, p99 41.9 ms |
+| Slowest receipt of each second, before the surge | 37 to 43 ms, and 60 ms once |
+| The same during the surge and its loads | 35 to 45 ms, and 87 ms once, in the surge's first second; I did not find the cause |
+| Fetch of 2 GiB on the shared CPU | 4.1 to 4.4 s |
+| With 3 s of `load_ms`, against the limit of 4.7 s | 7.1 to 7.4 s, or 1.51 to 1.57 times; the goal of 1.5 is missed |
+
+Receiving, hashing, writing and forwarding 2 GiB share one CPU, on which hashing alone takes 1.3 to 1.6 s. Lending the exclusive CPU to the load would shorten it, at the receipts' expense.
 
 ## Decisions
 

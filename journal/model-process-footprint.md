@@ -10,7 +10,7 @@ The process starts as soon as its memory is reserved, so its start overlaps the 
 
 ## Start-up
 
-`ModelProcessBenchmark` (in the worker's tests) starts 30 processes and reports means. Each row is one run.
+`benchmarks/worker/run ModelProcessBenchmark` starts 30 processes and reports means. Each row is one run.
 
 | Step | CPU per start | PSS | Threads |
 |---|---|---|---|
@@ -62,4 +62,4 @@ The worker's loop used 20 ms of CPU per second, which is 8 cores in all. On a sm
 | The same without C1's call, branch and type profiles (**chosen**) | 19.9 | 154 ms |
 | C1 only | 18.3 | none, but SHA-256 runs at 0.1 GB/s |
 
-SHA-256 still runs at 1.6 GB/s with the chosen flags. The cost is that a worker with tens of thousands of requests per second gets worse C2 code; that was not measured. The two trap limits come from the gateway, where a surge caused a wave of deoptimization; their gain in a worker was not measured by itself, nor was that of `DispatchWarmUp`.
+SHA-256 runs as fast with the chosen flags as with the defaults, at 1.2 to 1.6 GB/s. The cost is that a worker with tens of thousands of requests per second gets worse C2 code; that was not measured. The two trap limits come from the gateway, where a surge caused a wave of deoptimization; their gain in a worker was not measured by itself, nor was that of `DispatchWarmUp`.
