@@ -39,7 +39,7 @@ def create_models(directory: Path) -> None:
     inputs = [describe_matrix(name, name) for name in INPUT_TYPES]
     outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES + OUTPUT_ONLY_TYPES]
     # Shows the bytes that operators see, which a mere round trip would not.
-    constant = helper.make_tensor("texts", TensorProto.STRING, [1, 3], [text.encode() for text in TEXTS])
+    constant = numpy_helper.from_array(np.array([TEXTS], dtype=object), "texts")
     nodes.append(helper.make_node("Equal", ["STRING", "texts"], ["matches"]))
     nodes.append(helper.make_node("Concat", ["STRING", "texts"], ["joined"], axis=0))
     outputs += [describe_matrix("matches", "BOOL"), describe_matrix("joined", "STRING")]
