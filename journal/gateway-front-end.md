@@ -13,7 +13,7 @@ Runs of one case differed by up to a factor of two. `benchmarks/gateway/run.py` 
 
 So gRPC can refuse about 200,000 requests/s per core. HTTP/1.1 has one request per connection in flight and nothing to
 batch, which caps it near 70,000/s here whatever the server does. The goal of 120,000 REST refusals/s is above that cap;
-HAProxy's built-in `http-request return` reaches the same 47,000/s as the gateway.
+HAProxy's built-in `http-request return` reaches 38,000 to 70,000/s.
 
 ## grpc-java or a handler on Netty
 
@@ -43,6 +43,16 @@ against the generated classes.
 | Gateway, refusals | 5.9 (162) | 21.5 (48) | 22.3 (46) |
 | HAProxy, refusals | | 21.8 (47) | 20.8 (49) |
 
+Three later, alternating runs of 1 s were slower for both programs. They include the changes below and the JVM options
+that turn off C2's uncommon traps; the cost of those options was not separated from the noise. Thousand requests/s:
+
+| | gRPC | REST binary | REST JSON |
+|---|---|---|---|
+| Gateway, results | 26, 23, 32 | 17, 20, 20 | 16, 17, 19 |
+| HAProxy, results | 21, 18, 20 | 16, 16, 13 | 19, 18, 19 |
+| Gateway, refusals | 146, 111, 139 | 43, 53, 41 | 39, 36, 41 |
+| HAProxy, refusals | | 39, 70, 39 | 41, 38, 39 |
+
 The goal of 50,000 results/s is missed. With 12 slots in place of 128, fewer dispatches shared a system call, and a gRPC
 result cost 39 µs.
 
@@ -66,7 +76,8 @@ flat: no Java method has more than 4%.
 | 100 bytes | 0.77 | 0.63 | 0.71 | 1.24 |
 | 4 MiB | 13.1 (6.3) | 15.0 (6.3) | 23.9 (15.5) | 19.8 |
 
-One run, before the changes below. The time includes the model's SHA-256 of the input. The worst gap was JSON.
+One run, before the changes below. The time includes the model's SHA-256 of the input. The worst gap was JSON. The table was
+not measured again afterwards, so the gains of the JSON change and of the client's larger write buffer are unknown.
 
 | Change | Gain by itself |
 |---|---|
