@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class ClusterState {
     final Scheduler scheduler;
     final long term;
-    final EventLog events;
+    final EventLog events; final AssignmentQueue assignments;
     final Map<String, WorkerState> workersById = new LinkedHashMap<>();
     final List<WorkerState> workers = new ArrayList<>();
     final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
@@ -35,10 +35,10 @@ final class ClusterState {
     /** When a replica was last added, removed or became ready, or a worker or the policy changed. */
     long lastChangeNanos;
 
-    private final Set<WorkerState> changedWorkers = new LinkedHashSet<>();
-    private long lastSequence;
+    /** Many replicas are loading, which stretches service times wherever loads and requests share a CPU or a link. */
+boolean loadingHeavily;
 
-    ClusterState(Scheduler scheduler, long term) {
+    ClusterState(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) { assignments = new AssignmentQueue(term, output);
         this.scheduler = scheduler;
         this.term = term;
         events = new EventLog(scheduler);
@@ -74,7 +74,7 @@ final class ClusterState {
         Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
         for (WorkerState worker : workers) {
             if (worker.cordoned != cordoned.contains(worker.id)) {
-                worker.cordoned = !worker.cordoned;
+                worker.cordoned = !worker.cordoned; worker.replicas.forEach(replica -> replica.retiring = false);
                 worker.markModelsChanged();
                 events.addWorkerEvent(worker, worker.cordoned ? "cordoned" : "uncordoned", "");
             }
@@ -158,8 +158,7 @@ final class ClusterState {
 
     private void sendReplica(Replica replica, ReplicaClass replicaClass, double reservedSlots) {
         updateReplica(replica, replicaClass, reservedSlots, replica.model.isCritical());
-        replica.worker.changedReplicas.add(replica);
-        changedWorkers.add(replica.worker);
+        assignments.addReplica(replica);
     }
 
     void evictReplica(Replica replica, Eviction.Cause cause, String message) {
@@ -174,30 +173,7 @@ final class ClusterState {
     }
 
     void sendEviction(WorkerState worker, String model, String digest, Eviction.Cause cause) {
-        worker.pendingEvictions.add(Eviction.newBuilder()
-                .setModel(model)
-                .setDigest(digest)
-                .setCause(cause)
-                .build());
-        changedWorkers.add(worker);
+        assignments.addEviction(worker, Eviction.newBuilder().setModel(model).setDigest(digest).setCause(cause).build());
     }
 
-    /** Sends one assignment to each worker whose replicas have changed since the last call. */
-    void flushAssignments(BiConsumer<String, Assignment> output) {
-        for (WorkerState worker : changedWorkers) {
-            worker.awaitedSequence = ++lastSequence;
-            Assignment.Builder assignment = Assignment.newBuilder()
-                    .setTerm(term)
-                    .setSequence(lastSequence)
-                    .addAllEvictions(worker.pendingEvictions);
-            for (Replica replica : worker.changedReplicas) {
-                assignment.addReplicas(replica.toDesired());
-                replica.sentClass = replica.replicaClass;
-            }
-            worker.pendingEvictions.clear();
-            worker.changedReplicas.clear();
-            output.accept(worker.id, assignment.build());
-        }
-        changedWorkers.clear();
-    }
 }

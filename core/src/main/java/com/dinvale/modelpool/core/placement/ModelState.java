@@ -153,13 +153,13 @@ final class ModelState {
     }
 
     /** Follows a gateway's mean, slowly upward: a stall of the pool stretches it for seconds, and must set off no loads. */
-    void recordServiceTime(long meanNanos, long nowNanos) {
+    void recordServiceTime(long meanNanos, boolean loadingHeavily, long nowNanos) {
         if (meanNanos > 0) {
             double seconds = Math.min(1, (nowNanos - serviceSampleNanos) / 1e9);
-            long differenceNanos = Math.min(meanNanos, 2 * serviceNanos) - serviceNanos;
+            double riseSeconds = loadingHeavily ? 15 * SERVICE_RISE_SECONDS : SERVICE_RISE_SECONDS; long differenceNanos = Math.min(meanNanos, 2 * serviceNanos) - serviceNanos;
             serviceNanos += serviceNanos == 0
                     ? meanNanos
-                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? SERVICE_RISE_SECONDS : 1));
+                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? riseSeconds : 1));
             serviceSampleNanos = nowNanos;
         }
     }

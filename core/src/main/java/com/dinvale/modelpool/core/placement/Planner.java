@@ -33,7 +33,7 @@ public final class Planner {
     private static final long JOIN_GAP_NANOS = 750_000_000;
 
     private final ClusterState cluster;
-    private final BiConsumer<String, Assignment> output;
+    
     private final WorkerTracker tracker;
     private final Placer placer;
     private final ReservePlanner reservePlanner;
@@ -53,8 +53,7 @@ public final class Planner {
             long term,
             Function<String, Set<String>> cachingWorkers,
             BiConsumer<String, Assignment> output) {
-        this.output = output;
-        cluster = new ClusterState(scheduler, term);
+        cluster = new ClusterState(scheduler, term, output);
         tracker = new WorkerTracker(cluster);
         placer = new Placer(cluster, cachingWorkers);
         reservePlanner = new ReservePlanner(cluster, placer);
@@ -75,8 +74,7 @@ public final class Planner {
 
     /** The first call must precede the first report. */
     public void applyPolicy(PolicySnapshot policy) {
-        cluster.applyPolicy(policy);
-        cluster.flushAssignments(output);
+        cluster.applyPolicy(policy); cluster.assignments.flushUrgent();
     }
 
     public void onWorkerConnected(String workerId, WorkerSpec spec) {
@@ -98,9 +96,8 @@ public final class Planner {
             worker.policyRevision = message.getPolicyRevision();
             tracker.recordHeartbeat(worker);
             if (message.hasWorkerReport()) {
-                tracker.applyReport(worker, message.getWorkerReport());
-            }
-            cluster.flushAssignments(output);
+                // The report would undo what has not been sent, so that goes first and the worker reports again.
+cluster.assignments.flushWorker(worker); tracker.applyReport(worker, message.getWorkerReport()); } cluster.assignments.flushUrgent();
         }
     }
 
@@ -110,7 +107,7 @@ public final class Planner {
             if (model != null) {
                 model.demand.recordDemand(gatewayId, demand, report.getIntervalNanos(), cluster.getNanos());
                 demand.getDigestsList().forEach(model.rollout::recordOutcomes);
-                model.recordServiceTime(demand.getServiceNanos(), cluster.getNanos());
+                model.recordServiceTime(demand.getServiceNanos(), cluster.loadingHeavily, cluster.getNanos());
             }
         }
         for (Ejection ejection : report.getEjectionsList()) {
@@ -163,9 +160,7 @@ public final class Planner {
         elasticPlanner.planDemand();
         if (nowNanos - lastStandbyNanos >= STANDBY_PERIOD_NANOS && !placer.isExhausted()) {
             lastStandbyNanos = nowNanos;
-            standbyPlanner.planStandby();
-        }
-        cluster.flushAssignments(output);
+            standbyPlanner.planStandby(); } cluster.assignments.flushRound(cluster.workers.size());
     }
 
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
@@ -183,7 +178,7 @@ public final class Planner {
 
     /** Returns whether no load or eviction is planned or under way. */
     public boolean isSettled() {
-        if (discovering || cluster.getNanos() - cluster.lastChangeNanos < SETTLE_NANOS) {
+        if (discovering || !cluster.assignments.isEmpty() || cluster.getNanos() - cluster.lastChangeNanos < SETTLE_NANOS) {
             return false;
         }
         for (WorkerState worker : cluster.workers) {

@@ -1,0 +1,51 @@
+# Demand: react in 200 ms, and not to noise
+
+## Problem
+
+A cold surge needs 360 replicas and a load takes 4.7 s, so every 100 ms of detection is lost goodput. But a load that was not needed evicts something
+and costs CPU, and a stall of the pool looks much like a surge.
+
+## Estimating the rate
+
+Loads requested 200 ms after a step to 6,000/s, of the 360 needed (virtual time, `benchmarks/placement/run.sh reactions` and `PlannerScenarioTest`):
+
+| Estimator | Loads after 200 ms | Note |
+|---|---|---|
+| Moving average, 2 s | 13, 14, 14 | One seed had only 599 of 640 slots after 8 s |
+| The higher of that and the lower confidence bound of a 100 ms average | 218 | A step to 3,000/s had 288 of the 360 required slots after 6 s: the bound stays below the rate until the slow average arrives |
+| Per gateway, the lower of the last two 50 ms windows; adopted if it is 3 deviations above the average | 360, 360, 360 | Chosen |
+
+The lower of two windows ignores one burst, and the backlog that a paused gateway reads at once. The first version took each report as a window.
+Gateways report every 2 ms while requests wait for a load, which would have hidden every surge in `long-tail`; I found that by reading their code, not in a run.
+
+## What a stall did
+
+At scale 0.1 on an overloaded machine, a stall of a few seconds started 22 receipt loads and about 50 others, and those replicas then kept the invoice model out.
+Two inputs had moved, neither of them the rate:
+
+- Measured service times grew severalfold, and the estimate followed within 0.4 s. It now rises with a time constant of 8 s and falls with 1 s.
+- One second of failures raised the headroom, which then fell by 1% a second. It now needs two bad seconds in a row, and falls by 5%.
+
+## Thrash
+
+With 16 equally busy models on 8 places, Poisson noise alone passed the twofold hysteresis: 25 evictions in 60 s. A victim is now valued at its recent
+peak and the claimant at its present rate, which brought that under the test's limit of 16. Under steady demand at 400 workers the harness counts no load or eviction in 60 s.
+
+## Silence: two goals that conflict
+
+A pause of 2 s should start no loads, and a lost quarter of the critical reserve should be back in 5 s. A load takes 3.5 s, and until a silent worker
+returns nobody can tell the two cases apart. So the critical model waits as long as its own load time allows (4.7 s less that time, at least 1.35 s),
+other models wait 2.5 s, and loads are cancelled if the worker returns. Pinning a standby replica costs nothing, so it happens after 0.6 s.
+
+| Loss of 40 of 160 replicas (virtual time) | Reserve whole after |
+|---|---|
+| Killed | 3.65 s |
+| Paused | 4.90 s |
+| Paused, with standby replicas | 0.65 s |
+
+Cancelling had a race, which the deterministic simulator found once in 200,000 seeds: the replica was ready, with its report under way, and the replicas
+that the planner counted instead were still loading. A load is now cancelled only if the ready replicas alone are a whole reserve.
+
+## On real processes
+
+DENSE

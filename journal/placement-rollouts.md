@@ -1,0 +1,32 @@
+# Rollouts: count, do not pair
+
+## Problem
+
+`policy-change` revokes the old receipt digest 20 s after the rollout starts. The workers are nearly full, a tenth of them pause after 1 s,
+and a load takes about 3.5 s. A bad digest must leave the old one serving.
+
+## Options
+
+| Option | Time for 160 replicas | Why not |
+|---|---|---|
+| Quarter batches after a canary | 5 loads and a soak: about 19 s, on paper | No slack for the pause |
+| Everything at once | 3.5 s | A bad digest gets half of the traffic, and the reserve takes twice its slots |
+| A twentieth as canaries, then halves | 11.95 s with the pause (virtual time, three seeds) | Chosen |
+
+My first design marked particular old replicas as leaving and then looked for room for their successors. On full workers the marked ones may have no room
+beside them while others do. So the planner asks for k successors anywhere, and afterwards evicts whichever old replicas the reserve no longer needs.
+A successor beside its predecessor reserves nothing and inherits the slots in the same assignment as the eviction, so a rollout works even where no slot is free.
+Canaries prefer slots of their own, because gateways send critical requests to exclusive slots first.
+
+Where a successor fits nowhere, the rollout waits and says so. Dropping first would finish it, but would break the reserve that the operator asked for.
+
+A failed fetch does not halt a rollout: an outage of the store says nothing about the digest.
+
+## What the tests found
+
+`PlannerRolloutTest` runs 13 shapes of reserve, and `PlannerPropertyTest` random faults (3,000 seeds once; 100 in the suite).
+
+- Five of the 13 shapes never finished with the first version. A successor on a worker whose slots were all exclusive looked stranded and was moved again,
+  and the batch size was derived from `reserve.replicas`, which is wrong when the slots need more replicas than that.
+- 2 of 3,000 seeds never finished: with fewer slots than replicas, all successors got no slot, so the old holders could not be released.
+- 2 of 3,000 seeds loaded forever: the canary of an idle model was demoted to standby, displaced by another canary, and loaded again.
