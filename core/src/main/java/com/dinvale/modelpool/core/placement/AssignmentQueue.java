@@ -76,8 +76,10 @@ final class AssignmentQueue {
             return;
         }
         worker.awaitedSequence = ++lastSequence;
-        Assignment.Builder assignment =
-                Assignment.newBuilder().setTerm(term).setSequence(lastSequence).addAllEvictions(worker.pendingEvictions);
+        Assignment.Builder assignment = Assignment.newBuilder()
+                .setTerm(term)
+                .setSequence(lastSequence)
+                .addAllEvictions(worker.pendingEvictions);
         for (Replica replica : worker.changedReplicas) {
             assignment.addReplicas(replica.toDesired());
             replica.sentClass = replica.replicaClass;

@@ -9,7 +9,6 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +19,8 @@ import java.util.stream.Stream;
 final class ClusterState {
     final Scheduler scheduler;
     final long term;
-    final EventLog events; final AssignmentQueue assignments;
+    final EventLog events;
+    final AssignmentQueue assignments;
     final Map<String, WorkerState> workersById = new LinkedHashMap<>();
     final List<WorkerState> workers = new ArrayList<>();
     final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
@@ -36,9 +36,10 @@ final class ClusterState {
     long lastChangeNanos;
 
     /** Many replicas are loading, which stretches service times wherever loads and requests share a CPU or a link. */
-boolean loadingHeavily;
+    boolean loadingHeavily;
 
-    ClusterState(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) { assignments = new AssignmentQueue(term, output);
+    ClusterState(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
+        assignments = new AssignmentQueue(term, output);
         this.scheduler = scheduler;
         this.term = term;
         events = new EventLog(scheduler);
@@ -74,7 +75,8 @@ boolean loadingHeavily;
         Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
         for (WorkerState worker : workers) {
             if (worker.cordoned != cordoned.contains(worker.id)) {
-                worker.cordoned = !worker.cordoned; worker.replicas.forEach(replica -> replica.retiring = false);
+                worker.cordoned = !worker.cordoned;
+                worker.replicas.forEach(replica -> replica.retiring = false);
                 worker.markModelsChanged();
                 events.addWorkerEvent(worker, worker.cordoned ? "cordoned" : "uncordoned", "");
             }
@@ -173,7 +175,12 @@ boolean loadingHeavily;
     }
 
     void sendEviction(WorkerState worker, String model, String digest, Eviction.Cause cause) {
-        assignments.addEviction(worker, Eviction.newBuilder().setModel(model).setDigest(digest).setCause(cause).build());
+        assignments.addEviction(
+                worker,
+                Eviction.newBuilder()
+                        .setModel(model)
+                        .setDigest(digest)
+                        .setCause(cause)
+                        .build());
     }
-
 }

@@ -123,8 +123,8 @@ final class ElasticPlanner {
                                 || (replica.isServing()
                                         && cluster.getNanos() - replica.readyNanos > HEADROOM_CHECK_NANOS));
         // Failures that loads cause must not set off more loads.
-long periodNanos = (cluster.loadingHeavily ? 15 : 1) * HEADROOM_CHECK_NANOS;
-if (steady && cluster.getNanos() - model.headroomCheckNanos < periodNanos) {
+        long periodNanos = (cluster.loadingHeavily ? 15 : 1) * HEADROOM_CHECK_NANOS;
+        if (steady && cluster.getNanos() - model.headroomCheckNanos < periodNanos) {
             return;
         }
         boolean shortfall = steady && demand.shortfallCount >= 3 && demand.shortfallCount > 0.005 * demand.offeredCount;

@@ -156,7 +156,8 @@ final class ModelState {
     void recordServiceTime(long meanNanos, boolean loadingHeavily, long nowNanos) {
         if (meanNanos > 0) {
             double seconds = Math.min(1, (nowNanos - serviceSampleNanos) / 1e9);
-            double riseSeconds = loadingHeavily ? 15 * SERVICE_RISE_SECONDS : SERVICE_RISE_SECONDS; long differenceNanos = Math.min(meanNanos, 2 * serviceNanos) - serviceNanos;
+            double riseSeconds = loadingHeavily ? 15 * SERVICE_RISE_SECONDS : SERVICE_RISE_SECONDS;
+            long differenceNanos = Math.min(meanNanos, 2 * serviceNanos) - serviceNanos;
             serviceNanos += serviceNanos == 0
                     ? meanNanos
                     : (long) (differenceNanos * seconds / (differenceNanos > 0 ? riseSeconds : 1));

@@ -33,7 +33,7 @@ public final class Planner {
     private static final long JOIN_GAP_NANOS = 750_000_000;
 
     private final ClusterState cluster;
-    
+
     private final WorkerTracker tracker;
     private final Placer placer;
     private final ReservePlanner reservePlanner;
@@ -74,7 +74,8 @@ public final class Planner {
 
     /** The first call must precede the first report. */
     public void applyPolicy(PolicySnapshot policy) {
-        cluster.applyPolicy(policy); cluster.assignments.flushUrgent();
+        cluster.applyPolicy(policy);
+        cluster.assignments.flushUrgent();
     }
 
     public void onWorkerConnected(String workerId, WorkerSpec spec) {
@@ -97,7 +98,10 @@ public final class Planner {
             tracker.recordHeartbeat(worker);
             if (message.hasWorkerReport()) {
                 // The report would undo what has not been sent, so that goes first and the worker reports again.
-cluster.assignments.flushWorker(worker); tracker.applyReport(worker, message.getWorkerReport()); } cluster.assignments.flushUrgent();
+                cluster.assignments.flushWorker(worker);
+                tracker.applyReport(worker, message.getWorkerReport());
+            }
+            cluster.assignments.flushUrgent();
         }
     }
 
@@ -160,7 +164,9 @@ cluster.assignments.flushWorker(worker); tracker.applyReport(worker, message.get
         elasticPlanner.planDemand();
         if (nowNanos - lastStandbyNanos >= STANDBY_PERIOD_NANOS && !placer.isExhausted()) {
             lastStandbyNanos = nowNanos;
-            standbyPlanner.planStandby(); } cluster.assignments.flushRound(cluster.workers.size());
+            standbyPlanner.planStandby();
+        }
+        cluster.assignments.flushRound(cluster.workers.size());
     }
 
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
@@ -178,7 +184,9 @@ cluster.assignments.flushWorker(worker); tracker.applyReport(worker, message.get
 
     /** Returns whether no load or eviction is planned or under way. */
     public boolean isSettled() {
-        if (discovering || !cluster.assignments.isEmpty() || cluster.getNanos() - cluster.lastChangeNanos < SETTLE_NANOS) {
+        if (discovering
+                || !cluster.assignments.isEmpty()
+                || cluster.getNanos() - cluster.lastChangeNanos < SETTLE_NANOS) {
             return false;
         }
         for (WorkerState worker : cluster.workers) {

@@ -53,8 +53,9 @@ final class StandbyPlanner {
             }
         }
         // Standby loads wait while many others run, so that they never slow down a surge or a recovery.
-        int concurrency = Math.max(4, workerCount / 4); int remainingLoads = Math.min(concurrency - loadCount, Math.max(4, concurrency / 8));
- cluster.loadingHeavily = loadCount > Math.max(4, workerCount / 6);
+        int concurrency = Math.max(4, workerCount / 4);
+        int remainingLoads = Math.min(concurrency - loadCount, Math.max(4, concurrency / 8));
+        cluster.loadingHeavily = loadCount > Math.max(4, workerCount / 6);
         for (List<ModelState> models : modelsByRank.values()) {
             remainingLoads -= loadRank(models, remainingLoads);
         }

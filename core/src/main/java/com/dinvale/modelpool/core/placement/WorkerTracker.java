@@ -33,7 +33,9 @@ final class WorkerTracker {
             cluster.workers.add(worker);
             lastJoinNanos = cluster.getNanos();
         }
-        cluster.assignments.discardChanges(worker); worker.spec = spec; worker.connected = true;
+        cluster.assignments.discardChanges(worker);
+        worker.spec = spec;
+        worker.connected = true;
         worker.lost = false;
         worker.reconciled = false;
         worker.lastReport = null;
@@ -81,7 +83,8 @@ final class WorkerTracker {
     }
 
     private void loseWorker(WorkerState worker, String message) {
-        cluster.assignments.flushWorker(worker); worker.lost = true;
+        cluster.assignments.flushWorker(worker);
+        worker.lost = true;
         worker.reconciled = false;
         cluster.events.addWorkerEvent(worker, "lost", message + "; it had " + worker.replicas.size() + " replicas");
         for (Replica replica : List.copyOf(worker.replicas)) {
