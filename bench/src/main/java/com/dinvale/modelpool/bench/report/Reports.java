@@ -154,7 +154,12 @@ public final class Reports {
                     roundFigure(goal.rps()),
                     goodput >= goal.rps()));
         }
-        return goals;
+        // Without a request there is no evidence for any goal.
+        return group.offered() > 0
+                ? goals
+                : goals.stream()
+                        .map(goal -> new Report.Goal(goal.model(), goal.measure(), goal.actual(), goal.limit(), false))
+                        .toList();
     }
 
     /** Joins the faults of one kind that began within the same second. */

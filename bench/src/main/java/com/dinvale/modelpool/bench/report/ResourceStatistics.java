@@ -52,7 +52,7 @@ final class ResourceStatistics {
                     role,
                     Arrays.stream(values).map(Reports::roundFigure).boxed().toList());
         });
-        double microsPerCore = 1e6 * seconds / (double) Math.max(1, attemptCount);
+        double microsPerCore = attemptCount == 0 ? 0 : 1e6 * seconds / (double) attemptCount;
         return new Report.Cpu(
                 Reports.roundFigure(means.getOrDefault("gateway", 0.0) * microsPerCore),
                 Reports.roundFigure(means.getOrDefault("generator", 0.0) * microsPerCore),

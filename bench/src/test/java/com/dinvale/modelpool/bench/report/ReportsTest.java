@@ -40,6 +40,14 @@ class ReportsTest {
     }
 
     @Test
+    void goalWithoutRequestsIsNotMet() {
+        assertThat(Reports.createReport(new HistoryBuilder(directory, "test").finishHistory())
+                        .expectations())
+                .extracting(Report.Goal::met)
+                .containsExactly(false, false);
+    }
+
+    @Test
     void namesStayTextInThePageAndThePlot() throws IOException {
         Reports.writeReport(
                 Reports.createReport(new HistoryBuilder(directory, "<script>&").finishHistory()), directory);
