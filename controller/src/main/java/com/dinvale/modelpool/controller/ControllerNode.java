@@ -28,6 +28,8 @@ import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class ControllerNode implements RunningNode {
     private final MemberSupervisor supervisor;
     private final MemberRoutes memberRoutes;
     private final ArtifactLookup artifacts;
+    private final Map<String, String> storeLocation;
     private final ControllerMetrics metrics;
     private final PlacementMetrics placementMetrics = new PlacementMetrics();
     private volatile @Nullable LeaderTerm term;
@@ -66,6 +69,7 @@ public final class ControllerNode implements RunningNode {
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
         memberRoutes = new MemberRoutes(new EpochOperations(supervisor), loop, adminExecutor);
         artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
+        storeLocation = settings.storeLocation();
         metrics = new ControllerMetrics(supervisor, () -> term);
 
         LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
@@ -140,6 +144,7 @@ public final class ControllerNode implements RunningNode {
         new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor)
                 .registerRoutes(next.getRoutes());
         new CredentialRoutes(next).registerRoutes(next.getRoutes());
+        next.getRoutes().addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(storeLocation));
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;
     }

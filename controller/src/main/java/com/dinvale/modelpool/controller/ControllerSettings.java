@@ -12,6 +12,7 @@ import java.util.function.Function;
  * The settings of a controller.
  *
  * @param peers the Raft address of every controller, this one included, by id
+ * @param storeLocation the body of {@code GET /v1/store}, by which client commands find the store; no credentials
  * @param artifactFinder looks a digest up in the store; it blocks, and throws if the store is down
  */
 public record ControllerSettings(
@@ -20,4 +21,5 @@ public record ControllerSettings(
         int raftPort,
         Map<String, Address> peers,
         Path adminTokenFile,
+        Map<String, String> storeLocation,
         Function<String, Optional<ApprovedArtifact>> artifactFinder) {}

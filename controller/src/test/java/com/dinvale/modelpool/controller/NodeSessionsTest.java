@@ -75,6 +75,7 @@ class NodeSessionsTest {
                 raftPort,
                 Map.of("only", new Address(HOST, raftPort)),
                 directory.resolve("token"),
+                Map.of(),
                 digest -> Optional.of(ApprovedArtifact.newBuilder()
                         .setDigest(digest)
                         .setSizeBytes(1 << 20)

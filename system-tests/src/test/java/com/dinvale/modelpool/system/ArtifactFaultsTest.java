@@ -138,6 +138,20 @@ class ArtifactFaultsTest {
     }
 
     @Test
+    void pushFindsTheStoreThroughAController() throws IOException {
+        Path file = Files.writeString(directory.resolve("remote.model"), "content");
+        String output = TestCluster.runModelpool(
+                        "push",
+                        "--controllers",
+                        cluster.getNodes(NodeRole.CONTROLLER).getFirst().http().toString(),
+                        "--token-file",
+                        cluster.getCluster().getManifest().adminTokenFile(),
+                        file.toString())
+                .requireSuccess();
+        assertThat(resolveFile(storeId, "v1/sha256", output.split(" ", 2)[0])).hasSameBinaryContentAs(file);
+    }
+
+    @Test
     void fullDiskFailsOneReplicaUntilThereIsRoom() throws IOException {
         Path cache = Path.of(cluster.getProcesses().getNode("worker-1").dataDir(), "artifacts");
         cluster.getProcesses().killNode("worker-1");

@@ -26,7 +26,6 @@ final class WorkerMetrics implements MeterBinder {
     private final WorkerSpec spec;
     private final WorkerCore<?> core;
     private final Map<ReplicaFailure.Kind, Long> failureCounts = new EnumMap<>(ReplicaFailure.Kind.class);
-    private boolean bound;
 
     WorkerMetrics(NodeLoop loop, WorkerSpec spec, WorkerCore<?> core) {
         this.loop = loop;
@@ -40,10 +39,6 @@ final class WorkerMetrics implements MeterBinder {
 
     @Override
     public void bindTo(MeterRegistry registry) {
-        if (bound) {
-            return;
-        }
-        bound = true;
         addGauge(registry, "slots", spec::getSlotCount);
         addGauge(registry, "busy.slots", core.getSlots()::countBusySlots);
         addGauge(registry, "unreserved.slots", core.getSlots()::getUnreservedSlots);

@@ -51,6 +51,7 @@ public final class WorkerNode implements RunningNode {
     private final ModelProcesses processes;
     private final WorkerCore<ByteBuf> core;
     private final WorkerMetrics metrics;
+    private boolean metersBound;
     private final LeaderLink leader;
     private boolean terminating;
 
@@ -128,8 +129,11 @@ public final class WorkerNode implements RunningNode {
     }
 
     private void bindMeters(MeterRegistry registry) {
-        metrics.bindTo(registry);
-        artifacts.bindTo(registry);
+        if (!metersBound) {
+            metersBound = true;
+            metrics.bindTo(registry);
+            artifacts.bindTo(registry);
+        }
     }
 
     private boolean isReady() {

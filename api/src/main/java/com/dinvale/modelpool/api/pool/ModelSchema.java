@@ -95,7 +95,8 @@ public final class ModelSchema {
             }
             model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest));
         }
-        if (fields.hasKey("active_digest")) {
+        // Emptying approved_digests in the output of 'get' revokes the last digest, whatever active_digest still names.
+        if (fields.hasKey("active_digest") && !digests.isEmpty()) {
             model.setActiveDigest(fields.parseValue("active_digest", Digests::parseDigest));
             if (!digests.contains(model.getActiveDigest())) {
                 throw fields.createError("active_digest", "one of approved_digests");

@@ -99,6 +99,16 @@ class PoolFileTest {
     }
 
     @Test
+    void emptyApprovedDigestsOverrideTheActiveDigest() {
+        ModelPolicy model = PoolFile.parseYaml("models: [{name: a, approved_digests: [], active_digest: '"
+                        + FIRST_DIGEST + "', quota: {rate: 3}}]")
+                .models()
+                .getFirst();
+        assertThat(model.getApprovedList()).isEmpty();
+        assertThat(model.getActiveDigest()).isEmpty();
+    }
+
+    @Test
     void resolvesAnchorsAndMergeKeys() {
         List<ModelPolicy> models = PoolFile.parseYaml("""
                 models:

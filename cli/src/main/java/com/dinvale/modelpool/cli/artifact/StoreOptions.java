@@ -4,9 +4,13 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreLocation;
 import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.launcher.ClusterManifest;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** The options that locate the artifact store. */
 public class StoreOptions {
@@ -42,10 +46,31 @@ public class StoreOptions {
         return StoreLocation.parseLocation(url, s3Endpoint, s3Region, s3CredentialsFile);
     }
 
-    /** Opens the store for a client command; without {@code --store}, the one of the local cluster. */
+    /** Returns the options that a client needs to reach the same store, without credentials. */
+    public Map<String, String> describeLocation() {
+        StoreLocation location = createLocation();
+        Map<String, String> fields = new TreeMap<>(Map.of("url", location.url().toString()));
+        if (location.isS3()) {
+            fields.put("s3_region", s3Region);
+            if (s3Endpoint != null) {
+                fields.put("s3_endpoint", s3Endpoint);
+            }
+        }
+        return fields;
+    }
+
+    /** Opens the store for a client command; without {@code --store}, the local cluster's or the leader's. */
     ArtifactStore openStore(ClusterOptions cluster) {
-        if (url == null) {
-            url = cluster.requireManifest("--store").store();
+        ClusterManifest manifest = cluster.findManifest();
+        if (url == null && manifest != null) {
+            url = manifest.store();
+        } else if (url == null) {
+            JsonNode fields = cluster.createAdminClient().getJson("/v1/store");
+            url = fields.path("url").stringValue();
+            s3Region = fields.path("s3_region").stringValue(s3Region);
+            if (s3Endpoint == null && fields.has("s3_endpoint")) {
+                s3Endpoint = fields.path("s3_endpoint").stringValue();
+            }
         }
         StoreLocation location = createLocation();
         return ArtifactStore.openAsClient(

@@ -61,7 +61,13 @@ public final class ControllerCommand extends NodeCommand {
         Map<String, Address> addresses = parsePeers(settings);
         ArtifactStore artifacts = ArtifactStore.open(store.createLocation(), settings.security(), null);
         return new ControllerNode(new ControllerSettings(
-                settings, linkPort, raftPort, addresses, adminTokenFile, artifacts::findArtifact));
+                settings,
+                linkPort,
+                raftPort,
+                addresses,
+                adminTokenFile,
+                store.describeLocation(),
+                artifacts::findArtifact));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

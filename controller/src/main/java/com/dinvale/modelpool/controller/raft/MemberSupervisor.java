@@ -179,7 +179,8 @@ public final class MemberSupervisor implements AutoCloseable {
         Map<String, MemberStatus> statuses = pollStatuses();
         GroupOrigin origin = selectOrigin(statuses);
         if (origin == null) {
-            setWaitCause("no controller that answers has a policy; for a new cluster, run 'modelpool bootstrap'");
+            setWaitCause("no controller that answers has a policy; for a new cluster, run 'modelpool bootstrap';"
+                    + " after a loss of every disk, run 'modelpool snapshot restore --force FILE'");
         } else if (member != null) {
             if (RecoveryRule.shouldReplaceLeader(identity.getId(), origin.getGroup(), statuses)) {
                 member.startElection(
