@@ -43,11 +43,12 @@ The second never refuses everything, and reuses the fence.
 - Sustained overload was first detected from prefetch requests that went unfilled. With a round trip of 3 ms, fresh tokens hid the shortage, and 77% of the requests at twice the quota waited for the aggregator. Reporting actual refusals brought that to 3.7%.
 - A draining aggregator first returned its shares at its next tick after all escrow had expired. When the process exited before that, the model was refused for a second (481 of 4,000 requests in `drainOfAnAggregatorRefusesNoRequest`). It now recalls the tokens and returns the shares at once: 0 refusals.
 - Requests first waited up to 250 ms for an aggregator. When a real one was killed, 3,749 requests at the other gateways were refused that late, which is not "immediately". The limit is now 60 ms. The cost is that an aggregator that stalls for longer refuses requests that are within the quota.
+- An aggregator that resumed from a pause dropped its expired loans one at a time, and the first step refilled the bucket from the other expired loans for the whole pause. This broke the bound in 1 of 200,000 seeds, after several clean runs of that size: it needs a burst that is large against the rate, and an empty bucket. The loans now go in one step, and the simulator also draws a burst of 100.
 - On 40 real machines, 6 receipts within their quota were refused after one gateway stalled for about 250 ms. A scripted stall reproduced such refusals (14 and 58 of 1,800 requests): the others admitted on debt while the stalled aggregator's bucket overflowed, and were then charged for it. An overdue reply or a stall of 200 ms now counts as lost contact, and that debt is dropped: 0 refusals.
 
 ## On real processes
 
-`modelpool bench benchmarks/coordination/quota-accuracy.json --compute wait --warm-up 10 --seed N`, then `CompareQuota.java`. Four gateways and eight workers, all four models at once, seeds 1 to 3, on a shared 32-core machine with a raised scheduler weight. These runs preceded the last three changes above.
+`modelpool bench benchmarks/coordination/quota-accuracy.json --compute wait --warm-up 10 --seed N`, then `CompareQuota.java`. Four gateways and eight workers, all four models at once, seeds 1 to 3, on a shared 32-core machine with a raised scheduler weight. These runs preceded the last four changes above.
 
 | Model | Offered in 30 s | Excess over a central bucket, points | Refusal p99 at the client, ms |
 |---|---|---|---|

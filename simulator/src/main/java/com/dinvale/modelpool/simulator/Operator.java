@@ -100,7 +100,7 @@ final class Operator {
     }
 
     private double drawBurst() {
-        return world.selectRandom(List.of(1.0, 4.0, 10.0, 30.0));
+        return world.selectRandom(List.of(1.0, 4.0, 10.0, 30.0, 100.0));
     }
 
     private void changeModel(

@@ -233,6 +233,20 @@ class GatewayPoolTest {
         assertThat(offerRequests(loaded, 300, 6)).isEqualTo(1800);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void pausedAggregatorGainsNoTokensFromExpiredLoans(int pausedIndex) {
+        startPool(4, operator.createModel(MODEL, 20, 200));
+        GatewayNode loaded = world.gateways.get((pausedIndex + 1) % 4);
+        long admittedCount = offerRequests(loaded, 200, 2);
+        world.gateways.get(pausedIndex).setPaused(true);
+        admittedCount += offerRequests(loaded, 200, 3);
+        world.gateways.get(pausedIndex).setPaused(false);
+        admittedCount += offerRequests(loaded, 200, 2);
+
+        assertThat(admittedCount).isBetween(280L, 200L + 7 * 20);
+    }
+
     @Test
     void idleModelsCostNoMessagesAndAdmitTheirFirstRequest() {
         startPool(40);

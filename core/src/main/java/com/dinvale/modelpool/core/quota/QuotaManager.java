@@ -215,6 +215,18 @@ public final class QuotaManager {
 
     private void expireSessions(long nowNanos) {
         nextExpiryNanos = Long.MAX_VALUE;
+        // All expired loans go in one step. One by one, the first step would refill a bucket from the other expired
+        // loans.
+        boolean expired = false;
+        for (PeerSession session : sessions.values()) {
+            if (session.share > 0 && nowNanos >= session.loanExpiryNanos) {
+                session.share = 0;
+                expired = true;
+            }
+        }
+        if (expired) {
+            aggregatedModels.forEach(model -> model.updateShare(nowNanos));
+        }
         restartedSessions.removeIf(session -> expireSession(session, nowNanos));
         sessions.values().removeIf(session -> expireSession(session, nowNanos));
     }
