@@ -172,6 +172,8 @@ final class ModelState {
 
     /** Returns how many loads of {@code digest} may start: one at a time, with delays, while its loads keep failing. */
     int getLoadLimit(String digest, long nowNanos) {
+        // Old failures must not hold the next surge to one load at a time.
+        backoffsByDigest.values().removeIf(backoff -> backoff.isExpired(nowNanos));
         Backoff backoff = backoffsByDigest.get(digest);
         if (backoff == null || !backoff.isActive()) {
             return Integer.MAX_VALUE;

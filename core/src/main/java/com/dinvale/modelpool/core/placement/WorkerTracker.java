@@ -135,7 +135,12 @@ final class WorkerTracker {
         worker.backoffsByModel
                 .computeIfAbsent(model.name, unused -> new Backoff(wasReady ? 1 : 0))
                 .recordFailure(nowNanos);
-        if (!wasReady && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
+        // A fetch that fails while other workers serve the digest is that worker's problem.
+        boolean local = failure.getKind() == ReplicaFailure.Kind.REJECTED
+                || (failure.getKind() == ReplicaFailure.Kind.FETCH_FAILED
+                        && model.replicas.stream()
+                                .anyMatch(other -> other.isServing() && other.digest.equals(failure.getDigest())));
+        if (!wasReady && !local) {
             model.getBackoff(failure.getDigest()).recordFailure(nowNanos);
         }
     }

@@ -204,6 +204,20 @@ class PlannerReserveTest {
     }
 
     @Test
+    void workersThatCannotFetchDoNotSlowTheLoadsOfOthers() {
+        startPool(4, createCritical(4, 4));
+        IntStream.range(4, 8).forEach(index -> pool.unfetchingWorkers.add("worker-" + index));
+        pool.addWorkers(4, SPEC);
+        pool.updateModel("critical", model -> model.setReserveReplicas(8).setReserveSlots(8));
+        pool.advanceUntil(() -> pool.describeModel("critical").lastFailure() != null);
+        pool.advanceSeconds(0.3);
+
+        pool.addWorkers(4, SPEC);
+
+        assertThat(pool.advanceUntil(() -> pool.isReserveWhole("critical"))).isLessThan(5);
+    }
+
+    @Test
     void failingLoadsBackOffAndRecover() {
         pool.unloadableDigests.add("critical.0");
         pool.loadNanos = 10_000_000;

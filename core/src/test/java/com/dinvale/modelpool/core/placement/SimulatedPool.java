@@ -41,6 +41,7 @@ final class SimulatedPool {
     final Map<String, SimulatedWorker> workersById = new LinkedHashMap<>();
     final Map<String, SimulatedWorker> sessionsById = new LinkedHashMap<>();
     final Set<String> unloadableDigests = new HashSet<>();
+    final Set<String> unfetchingWorkers = new HashSet<>();
     final Set<String> failingDigests = new HashSet<>();
     final List<String> rejections = new ArrayList<>();
     final Map<String, Double> ratesByModel = new LinkedHashMap<>();

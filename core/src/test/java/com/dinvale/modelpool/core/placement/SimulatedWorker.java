@@ -179,7 +179,9 @@ final class SimulatedWorker {
             public void startProcess() {
                 scheduler.schedule(fetchNanos + pool.loadNanos, () -> {
                     pool.getCachingWorkers(digest).add(id);
-                    if (pool.unloadableDigests.contains(digest)) {
+                    if (pool.unfetchingWorkers.contains(id)) {
+                        events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "the disk is full");
+                    } else if (pool.unloadableDigests.contains(digest)) {
                         events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
                     } else {
                         events.onReady(ModelSignature.getDefaultInstance(), pool.getServiceNanos(model.getName()));
