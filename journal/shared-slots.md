@@ -1,0 +1,46 @@
+# Filling the shared slots without a standing queue
+
+## Problem
+
+Several gateways send invoices to the same workers and do not see one another's attempts. Goodput must reach 95% of the
+slots' bound, and overload must be refused at once. The first version used least-in-flight and held whatever did not fit in
+a first-in, first-out queue at the gateway. In the first real `month-end` (scale 0.1, 4 invoice replicas ready, 34 loading)
+that queue grew until every request left it with about 100 ms to spare, and goodput fell from about 60/s to 1/s. The cause
+was an exemption: a model with a load under way never counted as overloaded.
+
+## Admission
+
+| Option | Outcome |
+|---|---|
+| Refuse whenever no slot is free | Not built. It refuses bursts that the deadline could absorb. |
+| Admit while the predicted wait fits the deadline | The standing queue above: every result is nearly late, and any error in the prediction wastes a slot. |
+| **That, until every replica has been backed up for an interval; then only into shallow queues** | Chosen. `AdmissionTest` holds 97% of capacity at 1.05, 3 and 8 times overload, with no fallbacks once the first queue has drained. |
+
+A waiting request that can no longer finish is not dispatched. One wrong turn: "some call waits" first counted as "backed
+up". A hedge for a model with one replica waits for a second worker for ever, and so made the gateway refuse everything.
+Reading the code found it, and `hedgeThatWaitsForASecondWorkerBlocksNoOtherRequest` covers it.
+
+## Choosing the worker
+
+Options not built: workers broadcasting their state to every gateway (messages grow with the gateways), and start-or-refuse
+for everything (at saturation most attempts are refused, and each carries its inputs). The chosen strategy puts the backlog
+into every reply and refills the workers that have just reported room.
+
+Virtual time, production classes, 6,000 invoices/s against a bound of 5,700, round trip 0.3 ms, seed 1. Cells: goodput as a
+share of the bound (p99 of the results, ms). *Lifetime* is how many service times another gateway's attempt is assumed to be
+replaced by its next one. *Depth* is the queue at a two-slot worker.
+
+| Lifetime, depth | Even | Gateways 7:1:1:1 | Bursts of 10 | Scale 0.1 |
+|---|---|---|---|---|
+| 8, 1 (first version) | 97.3% (270) | 95.4% (278) | 94.5% (307) | 94.9% (292) |
+| 3, 1 | 98.9% (298) | 97.2% (287) | 98.0% (349) | 97.1% (329) |
+| 1, 1 | 99.6% (454) | 98.6% (309) | 99.8% (464) | 97.9% (494) |
+| **8, 2** | 99.2% (309) | 98.9% (297) | 98.2% (345) | 99.4% (348) |
+
+A real run of the first version at scale 0.1 gave 500/s, 94.4% of its bound, as the simulation predicted. My first guess was
+that receipts overflowing onto shared slots took the rest. Keeping them off shared slots until every exclusive one was known
+busy changed goodput by 0.1 points at that scale, and raised the receipt p99 after the fault from 37 to 46 ms, so it was
+dropped. The loss was slots that a lightly loaded gateway had vacated and the others still believed full.
+
+Under light load the strategy takes idle replicas in turn instead of newest first, so that every standby process has served
+before a surge. On 12 workers, where all of them serve either way, it made no difference; its gain at 400 was not isolated.
