@@ -44,3 +44,15 @@ dropped. The loss was slots that a lightly loaded gateway had vacated and the ot
 
 Under light load the strategy takes idle replicas in turn instead of newest first, so that every standby process has served
 before a surge. On 12 workers, where all of them serve either way, it made no difference; its gain at 400 was not isolated.
+
+## Small models behind another model's reserve
+
+Two dense runs of `month-end-standby` violated P6: up to 3% of the requests of a dozen small models failed while those models
+were within their reserves, and the small models' p99 stayed near 500 ms. I had assumed that `standard` goes before `bulk`.
+But a request within its reserve goes before both, the invoice reserve takes 1.75 of the 2 slots on its 40 pinned workers, and
+standby replicas of small models live there too. Their backlog looked short, because the invoices ahead kept being replaced.
+
+A virtual pool with a share of 1.9 reproduced it: p99 996 ms and 99.2% success. Now a gateway ranks such replicas last, avoids
+for a second any replica where an attempt has waited for a third of its deadline, and hedges that attempt to a replica with a
+guaranteed share. The same pool gives 114 ms and 100%, with invoice goodput unchanged. With a share of 1.3, which only the
+last two rules cover, it gives 438 ms and 100%.

@@ -120,7 +120,8 @@ class RoutingFaultsTest {
                 startRequests(12).stream().map(CompletableFuture::join).toList();
 
         // A request that arrives once the others are overdue may be refused instead.
-assertThat(responses).anyMatch(response -> response.statusCode() == 504).allSatisfy(response -> { assertThat(response.statusCode()).isIn(504, 429);
+        assertThat(responses).anyMatch(response -> response.statusCode() == 504).allSatisfy(response -> {
+            assertThat(response.statusCode()).isIn(504, 429);
             assertThat(response.headers().firstValue("modelpool-fallback")).contains("manual-review");
         });
         resumeProcesses();
@@ -140,8 +141,11 @@ assertThat(responses).anyMatch(response -> response.statusCode() == 504).allSati
         deployModel("stopped", 100, "30s");
         stopProcess(listModelProcesses().getFirst());
 
-        TestCluster.waitUntil("a hedge and an ejection", () -> { assertResults(startRequests(10));
-return readGatewayMetric("attempts_total{event=\"hedged\",") > 0 && readGatewayMetric("ejections_total{") > 0; });
+        TestCluster.waitUntil("a hedge and an ejection", () -> {
+            assertResults(startRequests(10));
+            return readGatewayMetric("attempts_total{event=\"hedged\",") > 0
+                    && readGatewayMetric("ejections_total{") > 0;
+        });
         resumeProcesses();
         TestCluster.waitUntil("no ejected replica", () -> readGatewayMetric("ejected_replicas{") == 0);
         assertThat(readGatewayMetric("active_requests{")).isZero();

@@ -162,10 +162,7 @@ public final class WorkerCore<P> {
                 .setSlotCount(spec.getSlotCount())
                 // Gateways do not route by class, so a surge that reclassifies every replica sends them nothing.
                 .addAllReplicas(residency.listReplicas(true).stream()
-                        .map(replica -> replica.toBuilder()
-                                .clearReplicaClass()
-                                .clearReservedShare()
-                                .build())
+                        .map(replica -> replica.toBuilder().clearReplicaClass().build())
                         .toList())
                 .build());
     }

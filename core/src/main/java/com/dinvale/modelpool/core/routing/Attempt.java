@@ -147,10 +147,15 @@ final class Attempt<P> {
         markOverdue();
     }
 
-    /** A queued attempt may be late only because others go first, so a probe decides, until time runs short. */
+    /** A queued attempt may be late only because others go first, so a probe decides, for a third of the time left. */
     private void checkProgress() {
-        long remainingNanos = call.deadlineNanos - context.scheduler.getNanos();
-        if (replica.isUnresponsive() || remainingNanos < (call.deadlineNanos - sentNanos) / 2) {
+        long nowNanos = context.scheduler.getNanos();
+        long remainingNanos = call.deadlineNanos - nowNanos;
+        if (replica.isUnresponsive()) {
+            markOverdue();
+        } else if (nowNanos - sentNanos > remainingNanos / 2) {
+            replica.starvedUntilNanos = nowNanos + RoutingContext.SECOND;
+            replica.probeIfQuiet(nowNanos - sentNanos);
             markOverdue();
         } else if (replica.exclusiveSlots > 0) {
             onReplyOverdue();

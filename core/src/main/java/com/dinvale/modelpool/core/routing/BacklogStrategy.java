@@ -17,8 +17,11 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
     /** Another gateway's attempt is assumed to be replaced by its next one for this many service times. */
     private static final int FOREIGN_LIFETIME_SERVICES = 8;
 
+    private static final double MAX_FOREIGN_SHARE = 0.7;
+
     private final ModelRoute<P> route;
     private final IndexedSet<Replica<P>> replicas = new IndexedSet<>();
+    private final IndexedSet<Replica<P>> reservedReplicas = new IndexedSet<>();
     private final Map<Replica<P>, Report> reports = new HashMap<>();
     private final SequencedSet<Replica<P>> idleReplicas = new LinkedHashSet<>();
     private final SequencedSet<Replica<P>> shallowReplicas = new LinkedHashSet<>();
@@ -31,11 +34,15 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
     public void addReplica(Replica<P> replica) {
         replicas.add(replica);
         idleReplicas.addFirst(replica);
+        if (replica.reserved) {
+            reservedReplicas.add(replica);
+        }
     }
 
     @Override
     public void removeReplica(Replica<P> replica) {
         replicas.remove(replica);
+        reservedReplicas.remove(replica);
         reports.remove(replica);
         idleReplicas.remove(replica);
         shallowReplicas.remove(replica);
@@ -43,10 +50,17 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
 
     @Override
     public @Nullable Target<P> selectTarget(Call<P> call, long nowNanos) {
+        if (!call.isUndispatched()) {
+            // A second attempt has less time left, so it goes where the model's share is guaranteed.
+            Target<P> reserved = sampleReplicas(reservedReplicas, call, nowNanos, route.context.random);
+            if (reserved != null && !reserved.replica().suspect && route.admission.isShallow(reserved)) {
+                return reserved;
+            }
+        }
         // Under light load any idle replica will do, and taking turns keeps all of them warm for a surge.
         boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < replicas.size();
         Target<P> best = selectFirst(lightLoad ? idleReplicas : idleReplicas.reversed(), call, nowNanos);
-        if (best != null && best.queuePosition() == 0 && !best.replica().suspect) {
+        if (best != null && best.isIdle()) {
             return best;
         }
         Target<P> shallow = selectFirst(shallowReplicas.reversed(), call, nowNanos);
@@ -62,7 +76,7 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
             if (call.acceptsReplica(replica, nowNanos)) {
                 best = evaluateReplica(replica, nowNanos).selectBetter(best);
             }
-            if (++count == SAMPLE_COUNT || (best != null && best.queuePosition() == 0 && !best.replica().suspect)) {
+            if (++count == SAMPLE_COUNT || (best != null && best.isIdle())) {
                 break;
             }
         }
@@ -81,7 +95,11 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
                     - (int) (services * replica.getSlotCount() / (2 * FOREIGN_LIFETIME_SERVICES));
             foreignCount = Math.max(0, Math.max(queuedCount, lastingCount));
         }
-        return Target.createQueued(replica, replica.getInFlightCount() + foreignCount);
+        Target<P> target = Target.createQueued(replica, replica.getInFlightCount() + foreignCount);
+        // Requests within another model's reserve keep going first, which a backlog does not show.
+        boolean starved = replica.starvedUntilNanos - nowNanos > 0
+                || (!replica.reserved && replica.foreignShare > MAX_FOREIGN_SHARE);
+        return starved ? target.addWait(route.policy.getDeadlineNanos() / 4) : target;
     }
 
     @Override
@@ -107,7 +125,7 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
         Target<P> target = evaluateReplica(replica, nowNanos);
         idleReplicas.remove(replica);
         shallowReplicas.remove(replica);
-        if (target.queuePosition() == 0) {
+        if (target.queuePosition() == 0 && target.waitNanos() == 0) {
             idleReplicas.add(replica);
         } else if (route.admission.isShallow(target)) {
             shallowReplicas.add(replica);

@@ -31,7 +31,7 @@ final class CapacityAdmission<P> {
     private boolean overloaded;
     private long lastRefusalNanos;
     private long lastArrivalNanos;
-    /** After a request waited in vain for a load, others are refused until this time. */
+    /** After a request waited in vain for a load, others are refused until this time, or until a load begins. */
     private long loadStalledUntilNanos;
 
     CapacityAdmission(ModelRoute<P> route) {
@@ -84,7 +84,10 @@ final class CapacityAdmission<P> {
     }
 
     void onWaitExpired() {
-        loadStalledUntilNanos = context.scheduler.getNanos() + SECOND;
+        if (!route.hasReplica("")) {
+            loadStalledUntilNanos =
+                    context.scheduler.getNanos() + Math.max(SECOND, 2 * route.policy.getDeadlineNanos());
+        }
     }
 
     /** Past {@code limit}, only models that hold little may add to it, so one model cannot shut out the others. */
@@ -135,11 +138,13 @@ final class CapacityAdmission<P> {
         long loadNanos = route.loads.estimateRemainingNanos(nowNanos);
         boolean stalled = !route.loads.isLoading() && loadStalledUntilNanos - nowNanos > 0;
         if (route.isCritical() || stalled || loadNanos + route.serviceTime.getMeanNanos() > remainingNanos) {
-            return route.createOverload(
-                    Reason.MODEL_LOADING,
-                    "has no ready replica; a load takes at least " + formatMillis(loadNanos)
-                            + " more, and the deadline leaves " + formatMillis(remainingNanos),
-                    loadNanos);
+            String cause = route.isCritical()
+                    ? "a critical request never waits for a load"
+                    : stalled
+                            ? "no load began while an earlier request waited"
+                            : "a load takes at least " + formatMillis(loadNanos) + " more, and the deadline leaves "
+                                    + formatMillis(remainingNanos);
+            return route.createOverload(Reason.MODEL_LOADING, "has no ready replica; " + cause, loadNanos);
         }
         return null;
     }

@@ -27,11 +27,20 @@ final class Replica<P> {
     /** Attempts that the worker has not answered, also those whose call has ended. */
     final List<Attempt<P>> attempts = new ArrayList<>(2);
 
+    /** Whether the worker guarantees this replica a share of its shared slots. */
+    boolean reserved;
+
+    /** The part of the shared slots, from 0 to 1, that other models have reserved. */
+    double foreignShare;
+
     boolean suspect;
     boolean ejected;
     boolean removed;
     /** After a refusal, no attempt is queued here before this time. */
     long backoffEndNanos;
+
+    /** After an attempt waited here far longer than expected, other replicas are preferred until this time. */
+    long starvedUntilNanos;
 
     private int consecutiveFailureCount;
     private boolean unresponsive;
@@ -46,6 +55,7 @@ final class Replica<P> {
         this.sharedSlots = sharedSlots;
         backoffEndNanos = route.context.scheduler.getNanos();
         healthyNanos = backoffEndNanos;
+        starvedUntilNanos = backoffEndNanos;
     }
 
     int getSlotCount() {

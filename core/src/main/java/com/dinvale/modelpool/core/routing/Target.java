@@ -20,6 +20,14 @@ record Target<P>(
         return new Target<>(replica, DispatchMode.QUEUE, position, waitNanos, 0, 0);
     }
 
+    boolean isIdle() {
+        return queuePosition == 0 && waitNanos == 0 && !replica.suspect;
+    }
+
+    Target<P> addWait(long nanos) {
+        return new Target<>(replica, mode, queuePosition, waitNanos + nanos, maxWaitNanos, slotIndex);
+    }
+
     /** Prefers a replica that is not suspect, then the shorter wait, then {@code other}. */
     Target<P> selectBetter(@Nullable Target<P> other) {
         if (other == null) {

@@ -146,8 +146,10 @@ public final class WorkerConnection<P> {
     void updateReplicas() {
         List<ReplicaStatus> statuses = table == null || closed || isForeign() ? List.of() : table.getReplicasList();
         int sharedSlots = table == null ? 0 : table.getSlotCount();
+        double reservedShare = 0;
         for (ReplicaStatus status : statuses) {
             sharedSlots -= status.getExclusiveSlots();
+            reservedShare += status.getReservedShare();
         }
         List<ModelRoute<P>> previousLoads = List.copyOf(loadingRoutes);
         loadingRoutes.clear();
@@ -159,7 +161,9 @@ public final class WorkerConnection<P> {
                 continue;
             }
             if (status.getState() == ReplicaState.READY) {
-                current.add(takeReplica(obsolete, route, status, Math.max(0, sharedSlots)));
+                Replica<P> replica = takeReplica(obsolete, route, status, Math.max(0, sharedSlots));
+                replica.foreignShare = (reservedShare - status.getReservedShare()) / Math.max(1, sharedSlots);
+                current.add(replica);
             } else if (status.getState() != ReplicaState.DRAINING) {
                 route.loads.addLoad();
                 loadingRoutes.add(route);
@@ -181,7 +185,8 @@ public final class WorkerConnection<P> {
             if (replica.route == route
                     && replica.digest.equals(status.getDigest())
                     && replica.exclusiveSlots == status.getExclusiveSlots()
-                    && replica.sharedSlots == sharedSlots) {
+                    && replica.sharedSlots == sharedSlots
+                    && replica.reserved == (status.getReservedShare() > 0)) {
                 return known.remove(index);
             }
         }
@@ -191,6 +196,7 @@ public final class WorkerConnection<P> {
             route.signatures.put(status.getDigest(), status.getSignature());
         }
         Replica<P> replica = new Replica<>(this, route, status.getDigest(), status.getExclusiveSlots(), sharedSlots);
+        replica.reserved = status.getReservedShare() > 0;
         route.addReplica(replica);
         return replica;
     }

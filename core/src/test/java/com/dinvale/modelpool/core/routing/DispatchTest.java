@@ -34,6 +34,30 @@ class DispatchTest {
         assertThat(run.getSmallSuccessRatio()).isGreaterThan(0.99);
     }
 
+    /** A share that goes unused builds up credit, so even the smaller one takes both slots when the surge begins. */
+    @ParameterizedTest
+    @CsvSource({"1.9, 200", "1.3, 600"})
+    void smallModelAvoidsWorkersWhoseSlotsAnotherModelHasReserved(double bulkShare, double maxP99Millis) {
+        pool.addModel("bulk", Priority.BULK, 2000);
+        pool.addModel("small", Priority.STANDARD, 1000);
+        for (int index = 0; index < 12; index++) {
+            VirtualPool.Worker worker = pool.addWorker(2);
+            worker.addReplica("bulk", 0, index < 3 ? bulkShare : 0, () -> 100 * MILLISECOND);
+            if (index < 6) {
+                worker.addReplica("small", 0, index == 5 ? 0.5 : 0, () -> 20 * MILLISECOND);
+            }
+        }
+        VirtualTraffic small = new VirtualTraffic(pool, "small", 60, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(2 * SECOND);
+
+        VirtualTraffic bulk = new VirtualTraffic(pool, "bulk", 400, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(12 * SECOND);
+
+        assertThat(small.getSuccessRatio(2, 12)).isEqualTo(1);
+        assertThat(small.getLatencyMillis(0.99, 2, 12)).isLessThan(maxP99Millis);
+        assertThat(bulk.getGoodput(3, 12)).isGreaterThan(0.97 * (240 - 12));
+    }
+
     @Test
     void criticalOverflowUsesSharedSlots() {
         pool.addModel("model", Priority.CRITICAL, 180);

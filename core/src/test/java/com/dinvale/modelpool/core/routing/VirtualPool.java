@@ -283,6 +283,7 @@ final class VirtualPool {
                     .setDigest(digest)
                     .setState(ReplicaState.READY)
                     .setExclusiveSlots(exclusiveSlots)
+                    .setReservedShare(share)
                     .setLoadNanos(2 * SECOND)
                     .setServiceNanos(warmUpNanos));
             publishTable();
