@@ -191,6 +191,7 @@ class NodeSessionsTest {
         private volatile int lastModelCount;
         private volatile int heartbeatCount;
 
+        private boolean opened;
         private volatile boolean closed;
         private volatile String refusal = "";
 
@@ -202,12 +203,17 @@ class NodeSessionsTest {
                     .setClusterId(clusterId)
                     .setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
                     .build();
+            dialController();
+        }
+
+        private void dialController() {
             LinkProtocol.createControl()
                     .dial(new Transport(loop, Security.LOOPBACK), new Address(HOST, linkPort), this);
         }
 
         @Override
         public void onOpened(Link<NodeMessage> link) {
+            opened = true;
             link.send(NodeMessage.newBuilder()
                     .setHello(hello)
                     .setPolicyRevision(revision)
@@ -235,7 +241,12 @@ class NodeSessionsTest {
 
         @Override
         public void onClosed(String cause) {
-            closed = true;
+            if (opened) {
+                closed = true;
+            } else if (!loop.getEventLoop().isShuttingDown()) {
+                // Like a real node: a connection attempt can time out when thousands start at once.
+                dialController();
+            }
         }
     }
 }
