@@ -8,6 +8,9 @@ import com.dinvale.modelpool.transport.NodeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.artifact.transfer.TransferWarmUp;
 import java.util.concurrent.*;
 import java.util.function.Consumer;
 
@@ -19,6 +22,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
     private final TransferEngine engine;
+private final TransferWarmUp warmUp;
     private volatile boolean closed;
 
     /**
@@ -37,13 +41,14 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
                     loop,
                     node,
                     settings,
-                    request -> workerLoop.execute(() -> tracker.accept(request)),
-                    threadInitializer);
+                    request -> workerLoop.execute(() -> tracker.accept(request)), threadInitializer, LoggerFactory.getLogger(WorkerArtifacts.class));
         } catch (RuntimeException e) {
             loop.close();
             throw e;
         }
         loop.execute(threadInitializer);
+warmUp = new TransferWarmUp(loop, node);
+if (settings.scheme() != TransferScheme.STORE) { loop.execute(warmUp::startTransfer); }
     }
 
     public Address getAdvertisedAddress() {
@@ -95,7 +100,8 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     /** Blocks until the transfer loop has stopped. */
     @Override
     public void close() {
-        submitTask(engine::close);
+        submitTask(warmUp::close);
+submitTask(engine::close);
         closed = true;
         loop.close();
     }

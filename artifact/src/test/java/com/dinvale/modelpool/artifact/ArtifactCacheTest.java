@@ -46,6 +46,7 @@ class ArtifactCacheTest {
         assertThat(second.load(artifact).getFile().join()).hasSameBinaryContentAs(fleet.directory.resolve("input-1"));
         assertThat(second.readCounter("received.bytes")).isZero();
         assertThat(partial).doesNotExist();
+TransferFleet.waitUntil(() -> !Files.exists(fleet.directory.resolve("worker/artifacts/warm-up")));
     }
 
     @ParameterizedTest

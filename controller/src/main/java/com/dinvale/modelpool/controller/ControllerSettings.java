@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.transport.NodeSettings;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -13,7 +14,7 @@ import java.util.function.Function;
  *
  * @param peers the Raft address of every controller, this one included, by id
  * @param storeLocation the body of {@code GET /v1/store}, by which client commands find the store; no credentials
- * @param artifactFinder looks a digest up in the store; it blocks, and throws if the store is down
+ * @param artifactFinder looks digests up in the store; it blocks, and throws if the store is down
  */
 public record ControllerSettings(
         NodeSettings node,
@@ -22,4 +23,4 @@ public record ControllerSettings(
         Map<String, Address> peers,
         Path adminTokenFile,
         Map<String, String> storeLocation,
-        Function<String, Optional<ApprovedArtifact>> artifactFinder) {}
+        Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder) {}

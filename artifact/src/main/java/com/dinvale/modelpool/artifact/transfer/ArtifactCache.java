@@ -34,7 +34,7 @@ final class ArtifactCache implements Closeable {
         this.capacityBytes = capacityBytes;
         this.inUse = inUse;
         this.removalListener = removalListener;
-        directory = Files.createDirectories(dataDirectory.resolve("artifacts").resolve(LAYOUT));
+        directory = Files.createDirectories(getDirectory(dataDirectory));
         lockFile = FileChannel.open(directory.resolveSibling("lock"), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
@@ -42,7 +42,9 @@ final class ArtifactCache implements Closeable {
         }
     }
 
-    /** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
+    static Path getDirectory(Path dataDirectory) { return dataDirectory.resolve("artifacts").resolve(LAYOUT); }
+
+/** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
     void loadEntries() throws IOException {
         List<Path> files;
         try (Stream<Path> listing = Files.list(directory)) {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** Turns requests for artifacts into cache checks and fetches, and serves peers. Confined to the transfer loop. */
 public final class TransferEngine {
-    private static final Logger LOG = LoggerFactory.getLogger(TransferEngine.class);
+    private final Logger log;
 
     private final NodeLoop loop;
     private final TransferSettings settings;
@@ -28,7 +28,8 @@ public final class TransferEngine {
     private final ArtifactCache cache;
     private final ChunkVerifier verifier;
     private final Downloader downloader;
-    private final Address advertisedAddress;
+    private final Transport.Listener listener;
+private final Address advertisedAddress;
     /** A leader has been told what the cache holds. */
     private boolean introduced;
 
@@ -38,7 +39,7 @@ public final class TransferEngine {
             NodeSettings node,
             TransferSettings settings,
             Consumer<TrackerRequest> tracker,
-            Runnable threadInitializer) {
+            Runnable threadInitializer, Logger log) { this.log = log;
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
@@ -55,7 +56,7 @@ public final class TransferEngine {
         verifier = new ChunkVerifier(loop, threadInitializer);
         downloader = new Downloader(transport, settings, cache, verifier, metrics, tracker);
         PeerServer server = new PeerServer(loop, settings, cache, metrics);
-        Transport.Listener listener = transport.listen(
+        listener = transport.listen(
                 node.getListenAddress(settings.port()),
                 TlsCredentials.Usage.NODE_SERVER,
                 PeerServer.MAX_CONNECTIONS,
@@ -112,11 +113,11 @@ public final class TransferEngine {
 
     public void close() {
         List.copyOf(demands.values()).forEach(Demand::cancelWork);
-        verifier.close();
+        listener.close(); verifier.close();
         try {
             cache.close();
         } catch (IOException e) {
-            LOG.warn("cannot close the artifact cache: {}", e.toString());
+            log.warn("cannot close the artifact cache: {}", e.toString());
         }
     }
 
@@ -152,7 +153,7 @@ public final class TransferEngine {
                 metrics.cacheHitCount++;
                 completeLeases(entry);
             } else {
-                LOG.warn("the cached copy of {} is corrupt and is fetched again: {}", artifact.getDigest(), damage);
+                log.warn("the cached copy of {} is corrupt and is fetched again: {}", artifact.getDigest(), damage);
                 metrics.corruptFileCount++;
                 cache.removeEntry(entry);
                 startFetch();
@@ -182,7 +183,7 @@ public final class TransferEngine {
                 tracker.accept(TrackerRequest.newBuilder()
                         .addCachedDigests(artifact.getDigest())
                         .build());
-                LOG.info(
+                log.info(
                         "fetched {} ({} bytes) in {} ms",
                         artifact.getDigest(),
                         artifact.getSizeBytes(),

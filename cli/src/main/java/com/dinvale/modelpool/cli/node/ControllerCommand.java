@@ -67,7 +67,7 @@ public final class ControllerCommand extends NodeCommand {
                 addresses,
                 adminTokenFile,
                 store.describeLocation(),
-                artifacts::findArtifact));
+                artifacts::findArtifacts));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

@@ -13,35 +13,22 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Looks digests up in the store, several at a time. */
+/** Looks digests up in the store, off the event loop. */
 public final class ArtifactLookup {
-    private static final int CONCURRENCY = 16;
-
-    private final Function<String, Optional<ApprovedArtifact>> finder;
+    private final Function<List<String>, Map<String, ApprovedArtifact>> finder;
     private final Executor executor;
 
-    public ArtifactLookup(Function<String, Optional<ApprovedArtifact>> finder, Executor executor) {
+    public ArtifactLookup(Function<List<String>, Map<String, ApprovedArtifact>> finder, Executor executor) {
         this.finder = finder;
         this.executor = executor;
     }
 
     /** Completes with the artifacts that the store has. Without {@code digests}, the store is not contacted. */
     CompletableFuture<Map<String, ApprovedArtifact>> findArtifacts(List<String> digests) {
-        Queue<String> remaining = new ConcurrentLinkedQueue<>(digests);
-        Map<String, ApprovedArtifact> found = new ConcurrentHashMap<>();
-        Runnable task = () -> {
-            try {
-                for (String digest = remaining.poll(); digest != null; digest = remaining.poll()) {
-                    finder.apply(digest).ifPresent(artifact -> found.put(artifact.getDigest(), artifact));
-                }
-            } finally {
-                remaining.clear();
-            }
-        };
-        CompletableFuture<?>[] lookups = IntStream.range(0, Math.min(CONCURRENCY, digests.size()))
-                .mapToObj(_ -> CompletableFuture.runAsync(task, executor))
-                .toArray(CompletableFuture[]::new);
-        return CompletableFuture.allOf(lookups).handle((_, failure) -> {
+        if (digests.isEmpty()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        return CompletableFuture.supplyAsync(() -> finder.apply(digests), executor).handle((found, failure) -> {
             if (failure != null) {
                 throw new AdminException(
                         503,
