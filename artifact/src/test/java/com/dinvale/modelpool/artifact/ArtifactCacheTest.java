@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
+import java.util.List;
 import java.nio.file.*;
 import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,11 +109,11 @@ TransferFleet.waitUntil(() -> !Files.exists(fleet.directory.resolve("worker/arti
     void leasesShareOneFetchAndTheLastReleaseCancelsIt() throws IOException {
         ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
         Worker worker = fleet.addWorker(TransferScheme.CHAIN, 500_000);
-        ArtifactLease cancelled = worker.acquire(artifact, Priority.BULK);
-        ArtifactLease kept = worker.acquire(artifact, Priority.BULK);
-        worker.release(cancelled);
-        assertThat(kept.getFile().join()).exists();
-        assertThat(cancelled.getFile()).isNotDone();
+        List<ArtifactLease> leases = fleet.loop.callAndWait(() -> {
+List<ArtifactLease> both = List.of(worker.acquire(artifact, Priority.BULK), worker.acquire(artifact, Priority.BULK));
+both.getFirst().release(); return both; });
+        assertThat(leases.getLast().getFile().join()).exists();
+        assertThat(leases.getFirst().getFile()).isNotDone();
         assertThat(worker.readCounter("received.bytes")).isEqualTo(SIZE);
 
         ApprovedArtifact large = fleet.pushArtifact(64 << 20, 2);

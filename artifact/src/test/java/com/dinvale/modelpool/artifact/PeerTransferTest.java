@@ -149,9 +149,9 @@ class PeerTransferTest {
     void criticalFetchOvertakesABulkOneOnTheSameLink() throws IOException {
         ApprovedArtifact critical = fleet.pushArtifact(SIZE, 2);
         Worker worker = fleet.addWorker(TransferScheme.CHAIN, SIZE / 2);
-        CompletableFuture<Path> bulk = worker.acquire(artifact, Priority.BULK).getFile();
-        CompletableFuture<Boolean> bulkWasDone =
-                worker.acquire(critical, Priority.CRITICAL).getFile().thenApply(file -> bulk.isDone());
+        CompletableFuture<Boolean> bulkWasDone = fleet.loop.callAndWait(() -> {
+CompletableFuture<Path> bulk = worker.acquire(artifact, Priority.BULK).getFile();
+return worker.acquire(critical, Priority.CRITICAL).getFile().thenApply(file -> bulk.isDone()); });
         assertThat(bulkWasDone.join()).isFalse();
     }
 
@@ -215,6 +215,7 @@ class PeerTransferTest {
                         security.get(NodeRole.WORKER));
                 assertIntact(List.of(worker.load(artifact)));
                 fleet.waitForHolders(artifact, index + 1);
+store.drainAndStop();
             }
             assertThat(fleet.workers.get(1).readCounter("received.bytes", "source", "peer"))
                     .isPositive();

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,10 +77,10 @@ class NodeSessionsTest {
                 Map.of("only", new Address(HOST, raftPort)),
                 directory.resolve("token"),
                 Map.of(),
-                digest -> Optional.of(ApprovedArtifact.newBuilder()
+                digests -> digests.stream().collect(Collectors.toMap(digest -> digest, digest -> ApprovedArtifact.newBuilder()
                         .setDigest(digest)
                         .setSizeBytes(1 << 20)
-                        .build())));
+                        .build()))));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }

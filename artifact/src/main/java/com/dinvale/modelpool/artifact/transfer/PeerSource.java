@@ -12,6 +12,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The fetching end of a connection between workers. */
@@ -23,7 +24,8 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     /** A small window leaves little waiting behind a slow peer. */
     private static final int SWARM_WINDOW_CHUNKS = 2;
 
-    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int LINGER_SECONDS = 10;
+private static final int MAX_READ_BYTES = 256 << 10;
 
     private final String address;
     private final ChunkSubscription subscription;
@@ -97,6 +99,9 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     @Override
     void reportCorruptChunk(int index) {
         sendRequest(TransferRequest.newBuilder().setCorruptIndex(index));
+// Closing at once would reset the connection, and the peer might not read the report.
+Channel lingering = channel; channel = null;
+if (lingering != null) { lingering.eventLoop().schedule(() -> lingering.close(), LINGER_SECONDS, TimeUnit.SECONDS); }
     }
 
     @Override
