@@ -2,17 +2,17 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.TransferScheme;
 import com.dinvale.modelpool.artifact.transfer.TransferEngine;
+import com.dinvale.modelpool.artifact.transfer.TransferWarmUp;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import com.dinvale.modelpool.api.proto.TransferScheme;
-import com.dinvale.modelpool.artifact.transfer.TransferWarmUp;
 import java.util.concurrent.*;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's artifacts. Its methods are called on the worker's loop and hand the work to a loop of its own, so no
@@ -22,7 +22,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
     private final TransferEngine engine;
-private final TransferWarmUp warmUp;
+    private final TransferWarmUp warmUp;
     private volatile boolean closed;
 
     /**
@@ -41,14 +41,18 @@ private final TransferWarmUp warmUp;
                     loop,
                     node,
                     settings,
-                    request -> workerLoop.execute(() -> tracker.accept(request)), threadInitializer, LoggerFactory.getLogger(WorkerArtifacts.class));
+                    request -> workerLoop.execute(() -> tracker.accept(request)),
+                    threadInitializer,
+                    LoggerFactory.getLogger(WorkerArtifacts.class));
         } catch (RuntimeException e) {
             loop.close();
             throw e;
         }
         loop.execute(threadInitializer);
-warmUp = new TransferWarmUp(loop, node);
-if (settings.scheme() != TransferScheme.STORE) { loop.execute(warmUp::startTransfer); }
+        warmUp = new TransferWarmUp(loop, node);
+        if (settings.scheme() != TransferScheme.STORE) {
+            loop.execute(warmUp::startTransfer);
+        }
     }
 
     public Address getAdvertisedAddress() {
@@ -101,7 +105,7 @@ if (settings.scheme() != TransferScheme.STORE) { loop.execute(warmUp::startTrans
     @Override
     public void close() {
         submitTask(warmUp::close);
-submitTask(engine::close);
+        submitTask(engine::close);
         closed = true;
         loop.close();
     }

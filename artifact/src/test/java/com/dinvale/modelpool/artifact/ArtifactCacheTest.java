@@ -6,8 +6,8 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
-import java.util.List;
 import java.nio.file.*;
+import java.util.List;
 import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +47,7 @@ class ArtifactCacheTest {
         assertThat(second.load(artifact).getFile().join()).hasSameBinaryContentAs(fleet.directory.resolve("input-1"));
         assertThat(second.readCounter("received.bytes")).isZero();
         assertThat(partial).doesNotExist();
-TransferFleet.waitUntil(() -> !Files.exists(fleet.directory.resolve("worker/artifacts/warm-up")));
+        TransferFleet.waitUntil(() -> !Files.exists(fleet.directory.resolve("worker/artifacts/warm-up")));
     }
 
     @ParameterizedTest
@@ -110,8 +110,11 @@ TransferFleet.waitUntil(() -> !Files.exists(fleet.directory.resolve("worker/arti
         ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
         Worker worker = fleet.addWorker(TransferScheme.CHAIN, 500_000);
         List<ArtifactLease> leases = fleet.loop.callAndWait(() -> {
-List<ArtifactLease> both = List.of(worker.acquire(artifact, Priority.BULK), worker.acquire(artifact, Priority.BULK));
-both.getFirst().release(); return both; });
+            List<ArtifactLease> both =
+                    List.of(worker.acquire(artifact, Priority.BULK), worker.acquire(artifact, Priority.BULK));
+            both.getFirst().release();
+            return both;
+        });
         assertThat(leases.getLast().getFile().join()).exists();
         assertThat(leases.getFirst().getFile()).isNotDone();
         assertThat(worker.readCounter("received.bytes")).isEqualTo(SIZE);

@@ -150,8 +150,10 @@ class PeerTransferTest {
         ApprovedArtifact critical = fleet.pushArtifact(SIZE, 2);
         Worker worker = fleet.addWorker(TransferScheme.CHAIN, SIZE / 2);
         CompletableFuture<Boolean> bulkWasDone = fleet.loop.callAndWait(() -> {
-CompletableFuture<Path> bulk = worker.acquire(artifact, Priority.BULK).getFile();
-return worker.acquire(critical, Priority.CRITICAL).getFile().thenApply(file -> bulk.isDone()); });
+            CompletableFuture<Path> bulk =
+                    worker.acquire(artifact, Priority.BULK).getFile();
+            return worker.acquire(critical, Priority.CRITICAL).getFile().thenApply(file -> bulk.isDone());
+        });
         assertThat(bulkWasDone.join()).isFalse();
     }
 
@@ -215,7 +217,7 @@ return worker.acquire(critical, Priority.CRITICAL).getFile().thenApply(file -> b
                         security.get(NodeRole.WORKER));
                 assertIntact(List.of(worker.load(artifact)));
                 fleet.waitForHolders(artifact, index + 1);
-store.drainAndStop();
+                store.drainAndStop();
             }
             assertThat(fleet.workers.get(1).readCounter("received.bytes", "source", "peer"))
                     .isPositive();

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.*;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** Runs against SeaweedFS on loopback, if {@code weed} is on the PATH. */
@@ -85,7 +85,9 @@ class S3StoreTest {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .region(Region.US_EAST_1)
                 .endpointOverride(URI.create(endpoint))
-                .forcePathStyle(true).serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false)).requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .forcePathStyle(true)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .credentialsProvider(
                         StaticCredentialsProvider.create(AwsBasicCredentials.create("test-key", "test-secret")))
                 .build();

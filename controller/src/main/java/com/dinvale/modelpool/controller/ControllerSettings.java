@@ -6,7 +6,6 @@ import com.dinvale.modelpool.transport.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 
 /**

@@ -50,8 +50,15 @@ class ArtifactFaultsTest {
     }
 
     private static void applyModel(String name, String digest) {
-        TestCluster.waitUntil("every worker to be live", () -> cluster.getStatus().path("workers").valueStream().filter(worker -> worker.path("live").asBoolean()).count() == WORKER_COUNT);
-cluster.applyPool("""
+        TestCluster.waitUntil(
+                "every worker to be live",
+                () -> cluster.getStatus()
+                                .path("workers")
+                                .valueStream()
+                                .filter(worker -> worker.path("live").asBoolean())
+                                .count()
+                        == WORKER_COUNT);
+        cluster.applyPool("""
                 models:
                   - {name: %s, approved_digests: ["%s"], quota: {rate: 100}, reserve: {slots: 1, replicas: %d}}
                 """.formatted(name, digest, WORKER_COUNT));

@@ -42,9 +42,11 @@ final class ArtifactCache implements Closeable {
         }
     }
 
-    static Path getDirectory(Path dataDirectory) { return dataDirectory.resolve("artifacts").resolve(LAYOUT); }
+    static Path getDirectory(Path dataDirectory) {
+        return dataDirectory.resolve("artifacts").resolve(LAYOUT);
+    }
 
-/** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
+    /** Adopts the whole files of an earlier process, unverified, and deletes what it left unfinished. */
     void loadEntries() throws IOException {
         List<Path> files;
         try (Stream<Path> listing = Files.list(directory)) {

@@ -74,13 +74,17 @@ final class Downloader {
 
     /** Sends every request that the sources and the cap allow now. Bytes are paid for before they are requested. */
     void sendRequests() {
+        sendRequests(0);
+    }
+
+    private void sendRequests(long lateNanos) {
         while (!waitingForCap) {
             Fetch.ChunkRequest request = planRequest();
             if (request == null) {
                 return;
             }
-            long delayNanos =
-                    cap.reserveBytes(request.byteCount(), transport.getLoop().getNanos());
+            long nowNanos = transport.getLoop().getNanos();
+            long delayNanos = cap.reserveBytes(request.byteCount(), nowNanos, lateNanos);
             if (delayNanos == 0) {
                 request.sendTask().run();
             } else {
@@ -88,7 +92,7 @@ final class Downloader {
                 transport.getLoop().schedule(delayNanos, () -> {
                     waitingForCap = false;
                     request.sendTask().run();
-                    sendRequests();
+                    sendRequests(transport.getLoop().getNanos() - nowNanos - delayNanos);
                 });
             }
         }

@@ -74,6 +74,10 @@ final class PeerServer {
 
     /** Sends every chunk that the cap and the sockets allow now. */
     void sendChunks() {
+        sendChunks(0);
+    }
+
+    private void sendChunks(long lateNanos) {
         if (sendScheduled) {
             return;
         }
@@ -88,14 +92,14 @@ final class PeerServer {
                 int length = upload.sendChunk();
                 metrics.sentBytes += length;
                 long nowNanos = scheduler.getNanos();
-                nextSendNanos = nowNanos + cap.reserveBytes(length, nowNanos);
+                nextSendNanos = nowNanos + cap.reserveBytes(length, nowNanos, lateNanos);
             }
         } finally {
             sendScheduled = selectUpload() != null;
             if (sendScheduled) {
                 scheduler.schedule(nextSendNanos - scheduler.getNanos(), () -> {
                     sendScheduled = false;
-                    sendChunks();
+                    sendChunks(scheduler.getNanos() - nextSendNanos);
                 });
             }
         }

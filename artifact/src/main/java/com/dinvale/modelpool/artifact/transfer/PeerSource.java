@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** The fetching end of a connection between workers. */
 final class PeerSource extends ChunkSource implements PeerChannel.Listener<TransferReply> {
     /** A chain's only source needs enough requests in flight to cover a round trip and a late wake-up. */
-    private static final int CHAIN_WINDOW_CHUNKS = 8;
+    private static final int CHAIN_WINDOW_CHUNKS = 32;
     /** Two chunks a request halve the wake-ups of both workers. */
     private static final int CHAIN_REQUEST_CHUNKS = 2;
     /** A small window leaves little waiting behind a slow peer. */
     private static final int SWARM_WINDOW_CHUNKS = 2;
 
     private static final int LINGER_SECONDS = 10;
-private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_READ_BYTES = 256 << 10;
 
     private final String address;
     private final ChunkSubscription subscription;
@@ -99,9 +99,12 @@ private static final int MAX_READ_BYTES = 256 << 10;
     @Override
     void reportCorruptChunk(int index) {
         sendRequest(TransferRequest.newBuilder().setCorruptIndex(index));
-// Closing at once would reset the connection, and the peer might not read the report.
-Channel lingering = channel; channel = null;
-if (lingering != null) { lingering.eventLoop().schedule(() -> lingering.close(), LINGER_SECONDS, TimeUnit.SECONDS); }
+        // Closing at once would reset the connection, and the peer might not read the report.
+        Channel lingering = channel;
+        channel = null;
+        if (lingering != null) {
+            lingering.eventLoop().schedule(() -> lingering.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
     @Override

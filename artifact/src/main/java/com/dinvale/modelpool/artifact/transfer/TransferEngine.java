@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns requests for artifacts into cache checks and fetches, and serves peers. Confined to the transfer loop. */
 public final class TransferEngine {
@@ -29,7 +28,7 @@ public final class TransferEngine {
     private final ChunkVerifier verifier;
     private final Downloader downloader;
     private final Transport.Listener listener;
-private final Address advertisedAddress;
+    private final Address advertisedAddress;
     /** A leader has been told what the cache holds. */
     private boolean introduced;
 
@@ -39,7 +38,9 @@ private final Address advertisedAddress;
             NodeSettings node,
             TransferSettings settings,
             Consumer<TrackerRequest> tracker,
-            Runnable threadInitializer, Logger log) { this.log = log;
+            Runnable threadInitializer,
+            Logger log) {
+        this.log = log;
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
@@ -113,7 +114,8 @@ private final Address advertisedAddress;
 
     public void close() {
         List.copyOf(demands.values()).forEach(Demand::cancelWork);
-        listener.close(); verifier.close();
+        listener.close();
+        verifier.close();
         try {
             cache.close();
         } catch (IOException e) {

@@ -1,13 +1,13 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.*;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import com.dinvale.modelpool.api.Digests;
-import com.dinvale.modelpool.api.OperationFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +34,6 @@ public final class TransferWarmUp {
     private final Path directory;
     private final List<TransferEngine> engines = new ArrayList<>();
     private final CompletableFuture<Path> lease = new CompletableFuture<>();
-    
 
     public TransferWarmUp(NodeLoop loop, NodeSettings node) {
         this.loop = loop;
@@ -50,12 +49,15 @@ public final class TransferWarmUp {
             byte[] content = new byte[ARTIFACT_BYTES];
             ChunkManifest manifest = ManifestBuilder.computeManifest(new ByteArrayInputStream(content), content.length);
             ApprovedArtifact artifact = manifest.getArtifact();
-            Path file = Files.createDirectories(ArtifactCache.getDirectory(directory.resolve("seed"))).resolve(Digests.getHex(artifact.getDigest()));
+            Path file = Files.createDirectories(ArtifactCache.getDirectory(directory.resolve("seed")))
+                    .resolve(Digests.getHex(artifact.getDigest()));
             Files.write(file, content);
             Files.write(Path.of(file + CacheEntry.MANIFEST_SUFFIX), manifest.copyEncoded());
 
             // Neither engine reads its store: the seed fetches nothing, and the first failed peer ends the warm-up.
-            String seedAddress = createEngine("seed", "127.0.0.1:0", request -> {}).getAdvertisedAddress().toString();
+            String seedAddress = createEngine("seed", "127.0.0.1:0", request -> {})
+                    .getAdvertisedAddress()
+                    .toString();
             TransferEngine fetcher = createEngine("fetcher", seedAddress, request -> {
                 if (request.getFetchesList().stream().anyMatch(fetch -> fetch.getFailedPeersCount() > 0)) {
                     lease.cancel(false);
@@ -63,7 +65,10 @@ public final class TransferWarmUp {
             });
             fetcher.onLeaderSession();
             fetcher.acquireArtifact(artifact, Priority.STANDARD, lease);
-            fetcher.onTrackerReply(TrackerReply.newBuilder().setDigest(artifact.getDigest()).addPeers(seedAddress).build());
+            fetcher.onTrackerReply(TrackerReply.newBuilder()
+                    .setDigest(artifact.getDigest())
+                    .addPeers(seedAddress)
+                    .build());
         } catch (IOException | OperationFailedException e) {
             LOG.debug("cannot warm up the artifact transfer", e);
             lease.cancel(false);
@@ -74,7 +79,15 @@ public final class TransferWarmUp {
         TransferEngine engine = new TransferEngine(
                 loop,
                 new NodeSettings(node.id(), directory.resolve(name), "127.0.0.1", "127.0.0.1", 0, node.security()),
-                new TransferSettings(StoreLocation.parseLocation("http://" + storeAddress), 0, 0, TransferScheme.CHAIN, ARTIFACT_BYTES, true, true, true),
+                new TransferSettings(
+                        StoreLocation.parseLocation("http://" + storeAddress),
+                        0,
+                        0,
+                        TransferScheme.CHAIN,
+                        ARTIFACT_BYTES,
+                        true,
+                        true,
+                        true),
                 tracker,
                 () -> {},
                 NOPLogger.NOP_LOGGER);

@@ -4,14 +4,9 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.controller.raft.Futures;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Looks digests up in the store, off the event loop. */
 public final class ArtifactLookup {
@@ -28,14 +23,15 @@ public final class ArtifactLookup {
         if (digests.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }
-        return CompletableFuture.supplyAsync(() -> finder.apply(digests), executor).handle((found, failure) -> {
-            if (failure != null) {
-                throw new AdminException(
-                        503,
-                        "nothing has changed, because new digests need the store: "
-                                + Futures.unwrapFailure(failure).getMessage());
-            }
-            return found;
-        });
+        return CompletableFuture.supplyAsync(() -> finder.apply(digests), executor)
+                .handle((found, failure) -> {
+                    if (failure != null) {
+                        throw new AdminException(
+                                503,
+                                "nothing has changed, because new digests need the store: "
+                                        + Futures.unwrapFailure(failure).getMessage());
+                    }
+                    return found;
+                });
     }
 }

@@ -5,6 +5,8 @@ public final class BandwidthCap {
     /** Credit is counted in time, so that a burst scales with the rate. It absorbs late timers. */
     public static final long BURST_NANOS = 20_000_000;
 
+    private static final long MAX_CATCH_UP_NANOS = 500_000_000;
+
     private final double nanosPerByte;
     private long paidUntilNanos;
 
@@ -16,7 +18,16 @@ public final class BandwidthCap {
 
     /** Reserves link time for {@code byteCount}, and returns how long the caller must wait before it transfers them. */
     public long reserveBytes(long byteCount, long nowNanos) {
-        paidUntilNanos = Math.max(paidUntilNanos, nowNanos - BURST_NANOS) + (long) Math.ceil(byteCount * nanosPerByte);
+        return reserveBytes(byteCount, nowNanos, 0);
+    }
+
+    /**
+     * Reserves for a caller whose wait ended {@code lateNanos} late. It may catch up, so that a busy CPU does not lower the
+     * rate; time in which it had nothing to transfer is never made up.
+     */
+    public long reserveBytes(long byteCount, long nowNanos, long lateNanos) {
+        long creditNanos = BURST_NANOS + Math.clamp(lateNanos, 0, MAX_CATCH_UP_NANOS);
+        paidUntilNanos = Math.max(paidUntilNanos, nowNanos - creditNanos) + (long) Math.ceil(byteCount * nanosPerByte);
         return Math.max(0, paidUntilNanos - nowNanos);
     }
 }

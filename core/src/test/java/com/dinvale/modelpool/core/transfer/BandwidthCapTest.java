@@ -6,9 +6,20 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
 
 class BandwidthCapTest {
     private static final int CHUNK_BYTES = 64 << 10;
+
+    @Test
+    void lateCallerCatchesUpButAnIdleOneDoesNot() {
+        long nowNanos = 100_000_000;
+        assertThat(new BandwidthCap(1_000_000, 0).reserveBytes(100_000, nowNanos))
+                .isEqualTo(80_000_000);
+        BandwidthCap late = new BandwidthCap(1_000_000, 0);
+        assertThat(late.reserveBytes(100_000, nowNanos, nowNanos)).isZero();
+        assertThat(late.reserveBytes(1000, nowNanos, nowNanos)).isEqualTo(1_000_000);
+    }
 
     @Property(tries = 100, seed = "1")
     void noIntervalExceedsTheRatePlusTheBurst(
