@@ -20,9 +20,9 @@ public final class ChunkManifest {
     static final int FORMAT_VERSION = 1;
     static final int HASH_BYTES = 32;
     static final int HEADER_BYTES = 20 + HASH_BYTES;
-    private static final int MIN_CHUNK_BYTES = 16 << 10;
+    private static final int MIN_CHUNK_BYTES = 128 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 20;
-    private static final int TARGET_CHUNK_COUNT = 128;
+    private static final int TARGET_CHUNK_COUNT = 32;
     public static final int MAX_CHUNK_COUNT = (int) (MAX_ARTIFACT_BYTES / MAX_CHUNK_BYTES);
     public static final int MAX_ENCODED_BYTES = HEADER_BYTES + MAX_CHUNK_COUNT * HASH_BYTES;
 
@@ -73,7 +73,8 @@ public final class ChunkManifest {
         return manifest;
     }
 
-    /** A chunk is a small fraction of its artifact, so that each forwarding hop adds little to the transfer time. */
+    /** A chunk is a small fraction of its artifact, so that each forwarding hop adds little to the transfer time.
+     * It is no smaller, because a chunk costs over 1 ms of CPU in a worker whose transfer code is still interpreted. */
     static int selectChunkBytes(long sizeBytes) {
         return Math.clamp(Long.highestOneBit(sizeBytes / TARGET_CHUNK_COUNT), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }

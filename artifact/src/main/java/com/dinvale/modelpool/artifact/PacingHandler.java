@@ -18,7 +18,7 @@ public final class PacingHandler extends ChannelDuplexHandler {
             new IntegerUnixChannelOption("SO_MAX_PACING_RATE", 1, 47);
     private static final int NO_LIMIT = -1;
     /** Smaller chunks cannot build a long queue, because few are outstanding. */
-    private static final long MIN_PACED_BYTES = 128 << 10;
+    private static final long MIN_PACED_BYTES = 512 << 10;
 
     private static final long UNSENT_BYTES_LIMIT = 256 << 10;
     /** A receiver may delay its acknowledgement of these, so they are no sign of a queue. */

@@ -24,7 +24,7 @@ class ChunkManifestTest {
     }
 
     @Property(tries = 100, seed = "1")
-    void acceptsExactlyTheChunksOfItsFile(@ForAll @IntRange(min = 1, max = 200_000) int sizeBytes, @ForAll long seed)
+    void acceptsExactlyTheChunksOfItsFile(@ForAll @IntRange(min = 1, max = 600_000) int sizeBytes, @ForAll long seed)
             throws IOException {
         Random random = new Random(seed);
         byte[] content = new byte[sizeBytes];
@@ -45,7 +45,7 @@ class ChunkManifestTest {
     @Property(tries = 500, seed = "1")
     void refusesAnyChangedOrTruncatedEncoding(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
-        ChunkManifest manifest = buildInRandomPieces(new byte[40_000], random);
+        ChunkManifest manifest = buildInRandomPieces(new byte[300_000], random);
         byte[] changed = manifest.copyEncoded();
         changed[random.nextInt(changed.length)] ^= (byte) (1 + random.nextInt(255));
         byte[] truncated = Arrays.copyOf(manifest.copyEncoded(), random.nextInt(changed.length));

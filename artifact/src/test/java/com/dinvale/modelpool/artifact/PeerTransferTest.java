@@ -63,7 +63,7 @@ class PeerTransferTest {
 
     @Test
     void forwardsChunksBeforeTheFileIsComplete() {
-        List<ArtifactLease> leases = startFetches(TransferScheme.CHAIN, 3, SIZE / 50);
+        List<ArtifactLease> leases = startFetches(TransferScheme.CHAIN, 3, SIZE / 16);
         TransferFleet.waitUntil(() -> fleet.workers.get(2).readCounter("received.bytes", "source", "peer") > 0);
         assertThat(leases.getFirst().getFile()).isNotDone();
     }

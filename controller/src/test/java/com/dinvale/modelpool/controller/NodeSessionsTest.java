@@ -30,8 +30,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,10 +75,13 @@ class NodeSessionsTest {
                 Map.of("only", new Address(HOST, raftPort)),
                 directory.resolve("token"),
                 Map.of(),
-                digests -> digests.stream().collect(Collectors.toMap(digest -> digest, digest -> ApprovedArtifact.newBuilder()
-                        .setDigest(digest)
-                        .setSizeBytes(1 << 20)
-                        .build()))));
+                digests -> digests.stream()
+                        .collect(Collectors.toMap(
+                                digest -> digest,
+                                digest -> ApprovedArtifact.newBuilder()
+                                        .setDigest(digest)
+                                        .setSizeBytes(1 << 20)
+                                        .build()))));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }

@@ -37,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The client of the bundled store. */
 public final class StoreClient implements ArtifactStore {
-    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration BULK_REPLY_TIMEOUT = Duration.ofSeconds(60);
     /** An upload may take {@link #BULK_REPLY_TIMEOUT} plus the time that it needs at this rate. */
     private static final long MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
@@ -202,7 +202,7 @@ public final class StoreClient implements ArtifactStore {
             HttpClient.Builder builder = HttpClient.newBuilder()
                     .version(HttpClient.Version.HTTP_1_1)
                     .proxy(HttpClient.Builder.NO_PROXY)
-                    .connectTimeout(Duration.ofSeconds(5));
+                    .connectTimeout(REPLY_TIMEOUT);
             tlsContexts.get().ifPresent(builder::sslContext);
             http = builder.build();
         }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreConnection extends ChannelInboundHandlerAdapter {
     private static final int IDLE_TIMEOUT_SECONDS = 60;
-    private static final int SLICE_BYTES = 256 << 10;
+    private static final int SLICE_BYTES = 1 << 20;
     private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{0,18})");
     private static final Object CLOSED = new Object();
     private static final Object READ_COMPLETE = new Object();

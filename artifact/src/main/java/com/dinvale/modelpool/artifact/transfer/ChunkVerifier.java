@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** Hashes large chunks on a second thread, which exists only while there are any. Confined to the transfer loop. */
 final class ChunkVerifier implements AutoCloseable {
     /** Up to this size, waking another thread costs more than it saves. */
-    private static final int MAX_INLINE_BYTES = 128 << 10;
+    private static final int MAX_INLINE_BYTES = 256 << 10;
     /** Beyond this backlog the loop hashes too, which also keeps it from reading more. */
     private static final int MAX_BACKLOG = 3;
 

@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The fetching end of a connection between workers. */
 final class PeerSource extends ChunkSource implements PeerChannel.Listener<TransferReply> {
     /** A chain's only source needs enough requests in flight to cover a round trip and a late wake-up. */
-    private static final int CHAIN_WINDOW_CHUNKS = 32;
-    /** Two chunks a request halve the wake-ups of both workers. */
-    private static final int CHAIN_REQUEST_CHUNKS = 2;
+    private static final int CHAIN_WINDOW_CHUNKS = 8;
     /** A small window leaves little waiting behind a slow peer. */
     private static final int SWARM_WINDOW_CHUNKS = 2;
 
@@ -65,14 +63,8 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
 
     @Override
     int getRequestCapacity() {
-        int assignedCount = assignedChunks.cardinality();
-        if (!manifestReceived) {
-            return 0;
-        }
-        if (subscription.getAnnounceChunks()) {
-            return assignedCount < SWARM_WINDOW_CHUNKS ? 1 : 0;
-        }
-        return assignedCount + CHAIN_REQUEST_CHUNKS <= CHAIN_WINDOW_CHUNKS ? CHAIN_REQUEST_CHUNKS : 0;
+        int windowChunks = subscription.getAnnounceChunks() ? SWARM_WINDOW_CHUNKS : CHAIN_WINDOW_CHUNKS;
+        return manifestReceived && assignedChunks.cardinality() < windowChunks ? 1 : 0;
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection to the store, with one range request at a time. */
 final class StoreSource extends ChunkSource {
-    private static final int REQUEST_CHUNKS = 4;
+    private static final int REQUEST_CHUNKS = 2;
 
     private final StoreEndpoint endpoint;
     private final URI contentUrl;

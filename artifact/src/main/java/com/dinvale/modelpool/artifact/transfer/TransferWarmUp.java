@@ -26,7 +26,7 @@ import org.slf4j.helpers.NOPLogger;
  * ahead-of-time cache.
  */
 public final class TransferWarmUp {
-    private static final int ARTIFACT_BYTES = 128 << 10;
+    private static final int ARTIFACT_BYTES = 384 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(TransferWarmUp.class);
 
     private final NodeLoop loop;
