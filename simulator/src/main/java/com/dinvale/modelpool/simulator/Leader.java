@@ -109,6 +109,7 @@ final class Leader implements PolicyLog {
                     .build());
         }
         if (session.node instanceof WorkerNode) {
+            pinnedChecker.recordNewSession(id);
             planner.onWorkerConnected(id, WorkerNode.SPEC);
             WorkerAddress address = WorkerAddress.newBuilder()
                     .setWorkerId(id)

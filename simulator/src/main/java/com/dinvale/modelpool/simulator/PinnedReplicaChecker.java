@@ -14,6 +14,13 @@ final class PinnedReplicaChecker {
 
     private final Map<String, Set<String>> unpinnedDigests = new HashMap<>();
 
+    /** Assignments on the worker's previous link may be lost, so its next report is the whole truth. */
+    void recordNewSession(String workerId) {
+        lastSequenceByWorker.remove(workerId);
+        evictedDigests.remove(workerId);
+        unpinnedDigests.remove(workerId);
+    }
+
     void recordReport(String workerId, WorkerReport report, long term) {
         replicasByWorker.put(workerId, report.getReplicasList());
         if (report.getAssignmentTerm() == term

@@ -239,12 +239,20 @@ class GatewayPoolTest {
         startPool(4, operator.createModel(MODEL, 20, 200));
         GatewayNode loaded = world.gateways.get((pausedIndex + 1) % 4);
         long admittedCount = offerRequests(loaded, 200, 2);
+        // A leader would suspend the paused gateway, which empties its bucket.
+        world.controllers.forEach(Node::killProcess);
         world.gateways.get(pausedIndex).setPaused(true);
         admittedCount += offerRequests(loaded, 200, 3);
         world.gateways.get(pausedIndex).setPaused(false);
-        admittedCount += offerRequests(loaded, 200, 2);
+        for (int index = 0; index < 100; index++) {
+            world.gateways.get(pausedIndex).sendRequest(MODEL);
+        }
+        world.time.advanceBy(100 * MILLISECOND);
 
-        assertThat(admittedCount).isBetween(280L, 200L + 7 * 20);
+        assertThat(admittedCount).isGreaterThan(250);
+        assertThat(world.checker.admissionCount - admittedCount)
+                .as("a quarter of 3.1 s of the quota")
+                .isLessThanOrEqualTo(18);
     }
 
     @Test
