@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Tests the checks: adds one violation of each kind to a passing history, and expects the matching check to fail."""
+
+import argparse
+import sys
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import checks
+from history import History, load_history
+
+
+def corrupt_output(history: History) -> None:
+    first, second = checks.select_requests(history, "steady", "critical")[:2]
+    first.body = second.body.replace(second.payload, first.payload)
+
+
+def drop_reply(history: History) -> None:
+    checks.select_requests(history, "steady", "critical")[0].status = 0
+
+
+def delay_replies(history: History) -> None:
+    for request in checks.select_requests(history, "surge", "critical")[::50]:
+        request.received += 0.3
+
+
+def exceed_quota(history: History) -> None:
+    results = [request for request in checks.select_requests(history, "steady", "limited") if request.status == 200]
+    history.requests += results[::5]
+
+
+def lose_change(history: History) -> None:
+    history.pool_samples[-1].values["marker"] -= 3
+
+
+def delay_policy(history: History) -> None:
+    last = history.worker_samples[-1]
+    history.worker_samples.append(replace(last, values={"revision": last.values["revision"] - 15}))
+
+
+def serve_revoked_digest(history: History) -> None:
+    revocation = next(change for change in history.changes if change.kind == "revoke")
+    result = next(request for request in history.requests if request.status == 200 and revocation.value in request.body)
+    history.requests.append(replace(result, sent=revocation.acknowledged + 0.001, received=revocation.acknowledged + 1))
+
+
+def evict_pinned_replicas(history: History) -> None:
+    sample = history.replica_samples[-1]
+    for key in [key for key in sample.values if key.startswith("critical ")][5:]:
+        del sample.values[key]
+
+
+def lose_lease(history: History) -> None:
+    checks.select_requests(history, "outage", "critical")[0].headers["modelpool-reason"] = "POLICY_STALE"
+
+
+MUTATIONS: list[tuple[Callable[[History], None], Callable[[History], checks.Verdict]]] = [
+    (corrupt_output, checks.check_replies),
+    (drop_reply, checks.check_replies),
+    (delay_replies, checks.check_deadlines),
+    (delay_replies, checks.check_latency),
+    (exceed_quota, checks.check_quotas),
+    (lose_change, checks.check_durability),
+    (delay_policy, checks.check_propagation),
+    (serve_revoked_digest, checks.check_revocations),
+    (evict_pinned_replicas, checks.check_reserves),
+    (lose_lease, checks.check_availability),
+]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="the directory of a passing run of run.py")
+    path = parser.parse_args().directory / "history.pickle"
+    missed_count = 0
+    for mutate, check in MUTATIONS:
+        history = load_history(path)
+        mutate(history)
+        violations = check(history)[1]
+        print(f"{'DETECTED' if violations else 'MISSED'} {mutate.__name__} by {check.__name__}")
+        missed_count += not violations
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
