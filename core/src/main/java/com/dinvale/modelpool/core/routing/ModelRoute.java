@@ -85,11 +85,13 @@ final class ModelRoute<P> {
 
     /** Ends the waiting calls that no approved digest can serve. */
     void failUnservableCalls() {
-        for (Call<P> call : List.copyOf(waitingCalls)) {
-            String digest = call.digest.isEmpty() ? policy.getActiveDigest() : call.digest;
-            if (context.policy.findApproval(name, digest) == null) {
-                call.failWithFallback(Reason.DIGEST_REVOKED, "lost its approval while the request waited");
-            }
+        List.copyOf(waitingCalls).forEach(this::failIfUnservable);
+    }
+
+    private void failIfUnservable(Call<P> call) {
+        String digest = call.digest.isEmpty() ? policy.getActiveDigest() : call.digest;
+        if (context.policy.findApproval(name, digest) == null) {
+            call.failWithFallback(Reason.DIGEST_REVOKED, "lost its approval while the request was in progress");
         }
     }
 
@@ -254,6 +256,7 @@ final class ModelRoute<P> {
 
     void addWaitingCall(Call<P> call) {
         waitingCalls.add(call);
+        failIfUnservable(call);
         context.demand.markActive(this);
         dispatchWaitingCalls();
     }

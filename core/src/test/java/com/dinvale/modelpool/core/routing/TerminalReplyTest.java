@@ -120,6 +120,19 @@ class TerminalReplyTest {
     }
 
     @Test
+    void runningRequestEndsWithItsAttemptWhenTheLastDigestIsRevoked() {
+        startModel(20);
+        Request request = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(10 * MILLISECOND);
+
+        pool.changePolicy(policy -> policy.setModels(
+                0, policy.getModels(0).toBuilder().clearApproved().clearActiveDigest()));
+        pool.clock.advanceBy(100 * MILLISECOND);
+
+        assertThat(request.getStatus()).isEqualTo("DIGEST_REVOKED");
+    }
+
+    @Test
     void resultIsWithheldOnceTheLeaseHasExpired() {
         startModel(20);
         Request request = pool.sendRequest(0, "model");
