@@ -14,15 +14,20 @@ final class PinnedReplicaChecker {
 
     private final Map<String, Set<String>> unpinnedDigests = new HashMap<>();
 
+    private final Set<String> reconnectedWorkers = new HashSet<>();
+
     /** Assignments on the worker's previous link may be lost, so its next report is the whole truth. */
     void recordNewSession(String workerId) {
-        lastSequenceByWorker.remove(workerId);
-        evictedDigests.remove(workerId);
-        unpinnedDigests.remove(workerId);
+        reconnectedWorkers.add(workerId);
     }
 
     void recordReport(String workerId, WorkerReport report, long term) {
         replicasByWorker.put(workerId, report.getReplicasList());
+        if (reconnectedWorkers.remove(workerId)) {
+            lastSequenceByWorker.remove(workerId);
+            evictedDigests.remove(workerId);
+            unpinnedDigests.remove(workerId);
+        }
         if (report.getAssignmentTerm() == term
                 && report.getAssignmentSequence() >= lastSequenceByWorker.getOrDefault(workerId, 0L)) {
             evictedDigests.remove(workerId);
