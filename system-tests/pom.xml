@@ -28,9 +28,25 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${modelpool.systemTestForks}</forkCount>
-        </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <forkCount>${modelpool.systemTestForks}</forkCount>
+              <excludedGroups>deadlines</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Promises about deadlines assume that nodes get a CPU, so their tests run with no other cluster beside them. -->
+          <execution>
+            <id>deadlines</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>deadlines</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

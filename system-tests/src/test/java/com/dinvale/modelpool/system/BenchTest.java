@@ -3,12 +3,14 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The small tier: ten workers, on as few as two cores. */
+@Tag("deadlines")
 class BenchTest {
     @Test
     void smokeScenarioExercisesAndHoldsEveryPromise(@TempDir Path directory) {
