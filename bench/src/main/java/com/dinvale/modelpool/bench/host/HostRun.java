@@ -62,6 +62,7 @@ public final class HostRun {
     private static final int FOLLOW_INTERVAL_SECONDS = 2;
 
     private static final int MAX_SETTLE_SECONDS = 60;
+    private static final int MAX_SAMPLED_HOSTS = 8;
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
     private static final int LINGER_SECONDS = 8;
 
@@ -247,7 +248,12 @@ public final class HostRun {
         ResourceSampler resources = new ResourceSampler(
                 context, processes::getNodes, hosts.getGenerators().contains(options.name));
         context.startTask(resources::runCpuSampling);
-        context.startTask(resources::runResourceSampling);
+        // Reading the PSS of a 2 GiB model takes a worker's CPU for tens of milliseconds, so few of the workers' hosts
+        // do it under load.
+        if (localIds.stream().noneMatch(context.getWorkload().listNodeIds(NodeRole.WORKER)::contains)
+                || hostIndex % Math.ceilDiv(hosts.getHosts().size(), MAX_SAMPLED_HOSTS) == 0) {
+            context.startTask(resources::runResourceSampling);
+        }
         if (hosts.getGenerators().contains(options.name)) {
             generateLoad(context, manifest);
         }
