@@ -12,7 +12,8 @@ final class MachineId {
     static String readMachineId() {
         try {
             return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() + "/"
-                    + Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+                    + Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+                            .strip();
         } catch (IOException e) {
             return "";
         }

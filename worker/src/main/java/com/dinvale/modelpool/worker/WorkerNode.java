@@ -104,7 +104,8 @@ public final class WorkerNode implements RunningNode {
                 .setZone(settings.zone())
                 .setSlotCount(settings.slotCount())
                 .setMemoryBytes(settings.memoryBytes())
-                .setMachineId(MachineId.readMachineId()).setMaxModels(settings.maxModels())
+                .setMachineId(MachineId.readMachineId())
+                .setMaxModels(settings.maxModels())
                 .build();
         LeaderSession session = new LeaderSession();
         core = new WorkerCore<>(

@@ -3,7 +3,9 @@ package com.dinvale.modelpool.core.placement;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
-import java.util.LinkedHashSet; import java.util.Map; import java.util.HashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 
@@ -15,8 +17,8 @@ final class AssignmentQueue {
     /** Loads for every worker leave within this many rounds. */
     private static final int LOAD_ROUND_COUNT = 16;
 
-/** Per round. Workers that share a machine start their loads in turn, so that requests still get its CPUs. */
-private static final int LOADS_PER_MACHINE = 3;
+    /** Per round. Workers that share a machine start their loads in turn, so that requests still get its CPUs. */
+    private static final int LOADS_PER_MACHINE = 3;
 
     /** A change between elastic and standby alters nothing on the worker, which only keeps it for the next leader. */
     private static final int CLASS_ROUND_COUNT = 128;
@@ -65,14 +67,20 @@ private static final int LOADS_PER_MACHINE = 3;
     void flushRound(int workerCount) {
         flushUrgent();
         flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
-        if (loadingWorkers.isEmpty()) { flushFirst(changedWorkers, Math.max(2, workerCount / CLASS_ROUND_COUNT)); } }
+        if (loadingWorkers.isEmpty()) {
+            flushFirst(changedWorkers, Math.max(2, workerCount / CLASS_ROUND_COUNT));
+        }
+    }
 
-private void flushLoads(int limit) {
-Map<String, Integer> countsByMachine = new HashMap<>();
-loadingWorkers.stream()
-.filter(worker -> worker.spec.getMachineId().isEmpty() || countsByMachine.merge(worker.spec.getMachineId(), 1, Integer::sum) <= LOADS_PER_MACHINE)
-.limit(limit).toList().forEach(this::flushWorker); }
-
+    private void flushLoads(int limit) {
+        Map<String, Integer> countsByMachine = new HashMap<>();
+        loadingWorkers.stream()
+                .filter(worker -> worker.spec.getMachineId().isEmpty()
+                        || countsByMachine.merge(worker.spec.getMachineId(), 1, Integer::sum) <= LOADS_PER_MACHINE)
+                .limit(limit)
+                .toList()
+                .forEach(this::flushWorker);
+    }
 
     private void flushFirst(SequencedSet<WorkerState> workers, int limit) {
         for (int count = 0; count < limit && !workers.isEmpty(); count++) {

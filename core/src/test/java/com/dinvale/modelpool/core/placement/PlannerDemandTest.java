@@ -77,17 +77,24 @@ class PlannerDemandTest {
         assertThat(pool.loadCount - loadCount).isLessThanOrEqualTo(2);
     }
 
-    @Test void workersOfOneMachineStartTheirLoadsInTurn() {
-pool.addWorkers(100, SimulatedPool.createSpec(2, 3072, 3).toBuilder().setMachineId("shared").build());
-startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
+    @Test
+    void workersOfOneMachineStartTheirLoadsInTurn() {
+        pool.addWorkers(
+                100,
+                SimulatedPool.createSpec(2, 3072, 3).toBuilder()
+                        .setMachineId("shared")
+                        .build());
+        startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
 
-pool.ratesByModel.put("model", 2000.0);
-pool.advanceSeconds(0.4);
-assertThat(pool.loadCount).isBetween(10, 50);
-pool.advanceSeconds(1);
-assertThat(pool.loadCount).isEqualTo(100); }
+        pool.ratesByModel.put("model", 2000.0);
+        pool.advanceSeconds(0.4);
+        assertThat(pool.loadCount).isBetween(10, 50);
+        pool.advanceSeconds(1);
+        assertThat(pool.loadCount).isEqualTo(100);
+    }
 
-@Test void surgeIsSeenThroughEarlyReports() {
+    @Test
+    void surgeIsSeenThroughEarlyReports() {
         startPool(100, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
         DemandReport report = DemandReport.newBuilder()
                 .setIntervalNanos(2_000_000)
