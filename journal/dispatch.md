@@ -70,3 +70,34 @@ virtual time, with no shared slots, 30 ms of service and 30,000 requests each (`
 | 30 | 2 | 0.3 | 68.6 | 71.4 |
 
 The smallest receipt reserve that holds 180 ms when a tenth of its replicas fail is 109 slots, and 131 when a quarter do.
+
+On real processes (`bin/modelpool bench benchmarks/dispatch/planned-reserve.json`: 110 slots, 11 of them paused) the p99 was
+168 ms and 99.2% were in time. That is within the budget, but far above the predicted 44 ms, and it misses that scenario's 99.9%.
+The run shared the machine with four other clusters, and its gateways waited for a CPU 23% of the time. At 94% utilization, 2 ms
+more per request fills the slots, so on a noisy host lower `--max-utilization`.
+
+## Real processes
+
+`month-end-standby` at scale 0.1, `wait`, size scale 1/256, commit cc763b7.
+
+| Run | Receipt p99 ms | In time | Conditions |
+|---|---|---|---|
+| Start-or-refuse, commit 6a65004, 80 s | 39.0 (worst second 49.9) | 100% | Beside builds; generator lag p99 1.6 ms |
+| Start-or-refuse, first 35 s | 61 | 100% | Five clusters at once; generator lag p99 7 ms |
+| Idle tokens, the same | 71.4 | 99.99% | The same |
+| No priorities, reserves, pinning or quotas | 161 | 99.62% | The same; invoices 94% successful instead of 87% |
+
+The least-in-flight cluster of that batch did not start. Without protection the receipts survive only because overload is
+refused early and the slots are shared fairly between models; their median rises from 34 to 51 ms.
+
+`benchmarks/haproxy/run.py`, seeds 1 to 3, REST. I ran all three pairs at once to save time, which overloaded the machine
+(generator lag p99 9 to 19 ms), so these figures do not decide the comparison.
+
+| System | Receipt p99 ms | In time | Median of the per-second p99, seconds 20 to 62 | Invoices/s then |
+|---|---|---|---|---|
+| modelpool | 63.8, 62.7, 59.6 | 100% | 41.4, 42.6, 42.2 | 516, 517, 517 |
+| HAProxy, static partition | None | 97.2%, 96.8%, 98.0% | 73, 112, 98 | 531, 531, 531 |
+
+In the quiet seconds of seed 1, HAProxy's p99 was 62 to 64 ms and the pool's 38 to 43 ms. HAProxy's losses probably came from
+its fixed 80 ms and 100 ms timeouts under that noise: one run logged 104 health check timeouts. The static partition serves more invoices
+because it does not replace the lost receipt slots.
