@@ -49,4 +49,17 @@ It moves only smaller replicas, so two models cannot push each other around.
 
 ## Cost of a round
 
-ROUNDS
+`benchmarks/placement/run.sh rounds 10 MODELS PINNED`: 4,000 workers, wall time per round in ms, on a machine shared with other work, one run each.
+
+| Version | Small models | Median, steady / surge | p99, surge | Longest at start / later |
+|---|---|---|---|---|
+| Every busy model's supply in every round; 40,000 evaluations a round; pinned replicas scan all workers | 600 pinned | 2.9 / 4.5 | 26 | 350 / 69 |
+| Supply only after a change or every 250 ms; 20,000 evaluations; a sample of workers | 600 pinned | 0.2 / 0.6 | 16 | 198 / 92 |
+| The same | 2,000 on demand | 1.1 / 0.9 | 5 | 160 / 52 |
+| The same, at a load average of 490 | 2,000 pinned | 0.4 / 1.1 | 26 | 1,075 / 642 |
+| The limit starts at 2,000 and rises (final; stopped before the rollout phase) | 600 pinned | 0.6 / 0.9 | 31 | 125 / 68 |
+| The same | 2,000 on demand | 2.1 / 2.2 | 14 | 131 / 68 |
+
+The longest round at start still exceeds the goal of 100 ms. I suspect the first one, which places 1,600 replicas in one search before the code is compiled.
+The case of 2,000 pinned models was not measured again on a quiet machine. Models that find no room retry less often the more of them there are;
+by arithmetic, 40 of them would otherwise use every round at this size.
