@@ -35,9 +35,11 @@ final class ClusterLayout implements AutoCloseable {
             throw new InvalidInputException(
                     "--namespaces allows " + NamespaceNetwork.MAX_NODES + " nodes, not " + nodeCount);
         }
-        network = previous != null ? previous.network() : spec.namespaces() ? NamespaceNetwork.chooseUnused() : null;
+
         ports = new PortReservation(
                 previousAddresses.values().stream().map(Address::port).collect(Collectors.toSet()));
+        network =
+                previous != null ? previous.network() : spec.namespaces() ? NamespaceNetwork.chooseUnused(ports) : null;
         for (NodeRole role : ROLE_ORDER) {
             for (int index = 0; index < spec.countNodes(role); index++) {
                 String id = role.getLabel() + "-" + index;

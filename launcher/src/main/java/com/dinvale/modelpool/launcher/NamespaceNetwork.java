@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param subnetIndex which /21 of 198.18.0.0/15, the range reserved for benchmarks, the cluster uses
  */
 public record NamespaceNetwork(String name, int subnetIndex) {
-    private static final int SUBNET_COUNT = 64;
+    static final int SUBNET_COUNT = 64;
     private static final int SUBNET_SIZE = 2048;
     private static final int ROUTER_OFFSET = 1;
     private static final int HOST_OFFSET = 2;
@@ -42,13 +42,14 @@ public record NamespaceNetwork(String name, int subnetIndex) {
         }
     }
 
-    static NamespaceNetwork chooseUnused() {
+    static NamespaceNetwork chooseUnused(PortReservation reservation) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int firstIndex = random.nextInt(SUBNET_COUNT);
         String name = "modelpool-" + HexFormat.of().toHexDigits(random.nextInt());
         return IntStream.range(0, SUBNET_COUNT)
                 .mapToObj(offset -> new NamespaceNetwork(name, (firstIndex + offset) % SUBNET_COUNT))
                 .filter(network -> !Files.exists(Path.of("/sys/class/net", network.formatHostInterface())))
+                .filter(network -> reservation.claimSubnet(network.subnetIndex))
                 .findFirst()
                 .orElseThrow(() ->
                         new OperationFailedException("all " + SUBNET_COUNT + " subnets for local clusters are in use"));

@@ -43,6 +43,17 @@ final class PortReservation implements AutoCloseable {
         return nextPort - NodeLocation.PORT_COUNT;
     }
 
+    /** Keeps a cluster that starts at the same time from the subnet, by holding a port that stands for it. */
+    boolean claimSubnet(int subnetIndex) {
+        try {
+            heldSockets.add(new ServerSocket(
+                    FIRST_PORT - NamespaceNetwork.SUBNET_COUNT + subnetIndex, 1, InetAddress.getLoopbackAddress()));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private void claimBlock(int blockStart) {
         if (assignedPorts.stream().anyMatch(port -> port > blockStart && port < blockStart + BLOCK_SIZE)) {
             return;
