@@ -39,8 +39,12 @@ public final class ClusterInspector {
         this.cluster = cluster;
     }
 
+    /** Omits a worker between its hello and its first report, when its replicas are unknown. */
     public List<WorkerView> listWorkers() {
-        return cluster.workers.stream().map(ClusterInspector::createView).toList();
+        return cluster.workers.stream()
+                .filter(worker -> worker.lost || worker.lastReport != null || !worker.replicas.isEmpty())
+                .map(ClusterInspector::createView)
+                .toList();
     }
 
     public @Nullable WorkerView findWorker(String id) {

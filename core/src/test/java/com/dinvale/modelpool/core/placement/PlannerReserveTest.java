@@ -111,6 +111,17 @@ class PlannerReserveTest {
     }
 
     @Test
+    void workerIsListedOnlyOnceItHasReported() {
+        startPool(2, createCritical(1, 1));
+
+        pool.planner.onWorkerConnected("silent", SPEC);
+
+        assertThat(pool.planner.createInspector().listWorkers())
+                .extracting(ClusterInspector.WorkerView::id)
+                .containsExactlyInAnyOrder("worker-0", "worker-1");
+    }
+
+    @Test
     void newLeaderMovesNothing() {
         LedgerPool ledger = new LedgerPool(1, 0.1, 6);
         ledger.smallModels.forEach(model -> model.setStandbyReplicas(15));
