@@ -10,8 +10,6 @@ import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.NodeLocation;
-import com.dinvale.modelpool.launcher.Polling;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +30,11 @@ final class HostFaults {
     private final StatusView placement;
     private final VictimSelector selector;
 
-    HostFaults(RunContext context, AdminClient admin) {
+    HostFaults(RunContext context, AdminClient admin, StatusView placement) {
         this.context = context;
         faults = listFaults(context.getWorkload().getScenario());
         sampler = new StatusSampler(context, admin);
-        if (faults.stream().anyMatch(fault -> fault.holding() != null)) {
-            Polling.waitUntil(
-                    Duration.ofSeconds(30),
-                    () -> "the pool's status, to choose the victims of faults",
-                    () -> sampler.fetchStatus().isPresent());
-        }
-        placement = sampler.getLatest();
+        this.placement = placement;
         selector = new VictimSelector(context.getWorkload());
     }
 

@@ -1,8 +1,10 @@
 package com.dinvale.modelpool.bench.host;
 
+import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.bench.check.StatusView;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
@@ -243,7 +245,7 @@ public final class HostRun {
         }
         FaultInjector injector = new FaultInjector(context, processes, admin, sampler, null);
         if (hostIndex == 0 || !localIds.isEmpty()) {
-            requiredTasks.add(context.startTask(() -> runFaults(context, admin, injector)));
+            requiredTasks.add(context.startTask(() -> runFaults(context, admin, sampler, injector)));
         }
         ResourceSampler resources = new ResourceSampler(
                 context, processes::getNodes, hosts.getGenerators().contains(options.name));
@@ -416,9 +418,18 @@ public final class HostRun {
         return warmUpS / 3.0 * hostIndex / hosts.getHosts().size();
     }
 
-    private void runFaults(RunContext context, AdminClient admin, FaultInjector injector) throws InterruptedException {
+    private void runFaults(RunContext context, AdminClient admin, StatusSampler sampler, FaultInjector injector)
+            throws InterruptedException {
         context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS + computeStagger()));
-        HostFaults faults = new HostFaults(context, admin);
+        StatusView placement = hostIndex == 0
+                ? PlacementSnapshot.selectHolders(sampler.getLatest(), context.getWorkload())
+                : PlacementSnapshot.fetchSnapshot(
+                        new Address(hosts.getHosts().getFirst(), hosts.getClockPort()), options.token);
+        if (hostIndex == 0) {
+            context.startTask(() -> PlacementSnapshot.serveSnapshot(
+                    new InetSocketAddress(getListenHost(), hosts.getClockPort()), options.token, placement));
+        }
+        HostFaults faults = new HostFaults(context, admin, placement);
         if (hostIndex == 0 && options.externalPartitions) {
             List<ExternalFaults.Entry> entries = faults.planPartitions(hosts);
             ExternalFaults.writeFile(

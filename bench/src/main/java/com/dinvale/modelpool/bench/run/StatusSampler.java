@@ -39,7 +39,7 @@ public final class StatusSampler {
     }
 
     /** Returns the body of a successful GET; nothing if no controller can answer, which faults cause. */
-    static Optional<JsonNode> fetchJson(AdminClient admin, String path) {
+    public static Optional<JsonNode> fetchJson(AdminClient admin, String path) {
         try {
             AdminReply reply = admin.sendRequest("GET", path, null, Map.of(), REQUEST_TIMEOUT);
             return reply.status() == 200 ? Optional.of(reply.parseJson()) : Optional.empty();
