@@ -135,7 +135,8 @@ public final class ClusterInspector {
         return new WorkerView(
                 worker.id,
                 worker.spec,
-                !worker.lost,
+                // Until its first report, a worker's replicas are unknown rather than absent.
+                !worker.lost && worker.lastReport != null,
                 worker.cordoned,
                 worker.terminating,
                 worker.policyRevision,
