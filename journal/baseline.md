@@ -1,0 +1,46 @@
+# The baseline
+
+The tag `baseline` (2dcdecc) is the first whole version: least-in-flight routing with hedging, and every load straight from
+the store. It already has the approval lease, pool-wide quotas and the disk cache, because those were written alongside.
+It lacks the `status` command, which came ten minutes later; the admin API has the status.
+
+## Dense tier
+
+`bin/modelpool bench month-end --compute wait --size-scale 1/256 --seed N` on an otherwise idle 32-core AMD EPYC virtual
+machine, alternating with 054a1c5. Cells: seeds 1, 2, 3.
+
+| | `baseline` | 054a1c5 |
+|---|---|---|
+| Cluster start | 45.0, 33.0, 33.9 s | 29.6, 30.9, 28.3 s |
+| Pinned replicas ready after a further | 30.1, 26.9, 27.5 s | 11.4, 13.1, 11.9 s |
+| Peak memory (PSS) | 44.9, 45.7, 45.7 GiB | 38.0, 38.1, 38.1 GiB |
+| Receipt p99 | 380 ms, infinite, 61.7 ms | 44.6, 42.8, 43.2 ms |
+| Receipts in time | 98.52, 97.78, 99.57% | 99.64, 99.69, 99.68% |
+| Receipts' worst second | Over 1% late in all | Over 1% late in all |
+| Invoices/s, 23 to 26 s | 9, 28, 0 | 839, 857, 792 |
+| Invoices/s, 28 to 62 s | 0, 0, 0 | 5,224, 5,232, 5,203 |
+| Small models in time | 97.09, 98.83, 99.78% | 99.88, 99.85, 99.89% |
+| Reserve whole again | Never | 9.2, 8.2, 8.8 s |
+| Copies of the invoice artifact read from the store | 248, 253, 297 | 0 |
+| Promises violated | P2, P3 and P6 twice; P6 once | None |
+
+054a1c5 adds start-or-refuse, backlog routing, admission without a standing queue, peer transfer, load priorities and
+warm-ups. This table does not separate them; the other journal entries do, as far as they were measured.
+
+**The baseline's invoice goodput is a defect, not the cost of loading from the store.** It held requests for a model with
+loads under way until they had no time left ([shared-slots.md](shared-slots.md)). With its 40 ready replicas it should have
+served at least 400/s, so a ratio against its goodput means nothing.
+
+## Scale 0.1
+
+One run of bfeb90a, five commits before the tag, over gRPC on a shared machine: P1 to P6 held, receipt p99 56.6 ms, worst
+second 72.5 ms, all 24,060 receipts in time.
+
+## A wrong first reading
+
+The first dense run of the baseline answered 25% of the receipts in time, and quota refusals took 3.7 s while each gateway
+used a quarter of a core. That looked like a routing collapse. But all nodes were in one session, which Linux's
+autogrouping schedules as one group, and the machine was also compiling. With a thousand runnable worker threads in the
+group, a gateway had almost no weight against any other process on its CPU. Now only workers share a session, and the
+report shows how long gateways waited for a CPU. Dense runs beside other work stayed unreliable all the same: one commit
+gave a p99 of 156 ms there, and a slightly older one 43 ms on the idle machine.
