@@ -57,8 +57,6 @@ class NodeSessionsTest {
     /** The revision that a gateway gives each worker right after its hello. */
     private volatile long relayedRevision;
 
-    private volatile boolean heartbeatsEnabled = true;
-
     @BeforeEach
     void startController(@TempDir Path directory) throws Exception {
         int raftPort;
@@ -152,19 +150,6 @@ class NodeSessionsTest {
         assertThat(second.closed).isFalse();
     }
 
-    @Test
-    void statusShowsTheRevisionOfTheHelloBeforeAnyOtherMessage() throws Exception {
-        long revision = applyPool(1);
-        heartbeatsEnabled = false;
-        Worker worker = new Worker("worker", 1, "", revision);
-        waitUntil(() -> worker.heartbeatCount > 0);
-        assertThat(JsonMapper.shared()
-                        .readTree(sendRequest("GET", "/v1/status", ""))
-                        .at("/workers/0/revision")
-                        .asLong())
-                .isEqualTo(revision);
-    }
-
     /** Gives the first model {@code rate}, and returns the revision. */
     private long applyPool(int rate) throws Exception {
         String models = IntStream.range(0, MODEL_COUNT)
@@ -236,9 +221,6 @@ class NodeSessionsTest {
                     .setPolicyRevision(revision)
                     .build());
             revision = Math.max(revision, relayedRevision);
-            if (!heartbeatsEnabled) {
-                return;
-            }
             loop.scheduleRepeating(
                     250_000_000,
                     () -> link.send(

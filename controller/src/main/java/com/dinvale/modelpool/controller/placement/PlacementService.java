@@ -74,12 +74,6 @@ public final class PlacementService implements LeaderService {
         if (hello.hasWorker()) {
             workerSessions.put(hello.getNodeId(), session);
             planner.onWorkerConnected(hello.getNodeId(), hello.getWorker());
-            // The hello carries the worker's revision; without it, the status would show 0 until the next message.
-            planner.onWorkerMessage(
-                    hello.getNodeId(),
-                    NodeMessage.newBuilder()
-                            .setPolicyRevision(session.getPolicyRevision())
-                            .build());
             WorkerAddress address = WorkerAddress.newBuilder()
                     .setWorkerId(hello.getNodeId())
                     .setLinkAddress(hello.getWorker().getLinkAddress())
