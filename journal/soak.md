@@ -26,5 +26,4 @@ They are flat, but the faults restart nodes, so few processes lived for the whol
 
 A new leader took a worker's revision from its first message after the hello, and until then listed it as live with
 revision 0 and no replicas. That the workers themselves had the revision is an inference from the code: a node never goes
-back to an older one. The status now uses the hello's revision (`NodeSessionsTest` covers it) and lists a worker as live
-from its first report. The checker is unchanged. The 30-minute run was not repeated after the fix.
+back to an older one. The status now lists a worker only from its first report (`PlannerReserveTest` covers it). The checker is unchanged. The 30-minute run was not repeated after the fix.
