@@ -78,7 +78,10 @@ public final class ModelTraining implements ReplicaHost.Events {
                 .completeOnTimeout(null, TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .join();
         // Closing deletes the socket file, which must not race with the caller's deletion of the directory.
-loop.callAndWait(() -> { processes.close(); return true; });
+        loop.callAndWait(() -> {
+            processes.close();
+            return true;
+        });
         if (!training.process.getExit().isDone() || !Files.exists(output)) {
             throw new OperationFailedException(
                     "the training run of a model process wrote no cache. " + training.failure);
