@@ -3,6 +3,7 @@ package com.dinvale.modelpool.system;
 import static com.dinvale.modelpool.system.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -94,6 +95,13 @@ class InferenceProtocolTest {
                 "inference.GRPCInferenceService/ModelInfer"));
     }
 
+    /** Skips the test if {@code command} fails, except in CI, which installs every tool. */
+    private static void assumeInstalled(String... command) {
+        assumeTrue(
+                System.getenv("CI") != null || runCommand(List.of(command)).exitStatus() == 0,
+                "needs the tools that .ci/run installs");
+    }
+
     private static void checkCriticalModelServes() {
         assertThat(cluster.sendInference(GATEWAY, "served", "receipt").body())
                 .contains(cluster.computeExpectedOutput(digest, "receipt"));
@@ -117,6 +125,7 @@ class InferenceProtocolTest {
 
     @Test
     void grpcurlNeedsNoProtoFileAndGetsTheEncodingOfItsRequest() {
+        assumeInstalled("env", "grpcurl", "-version");
         assertThat(runCommand(List.of("grpcurl", "-plaintext", gateway.grpc(), "describe"))
                         .requireSuccess())
                 .contains("rpc ModelInfer");
@@ -137,6 +146,7 @@ class InferenceProtocolTest {
     @ParameterizedTest
     @CsvSource({"http, 429, 404", "grpc, StatusCode.RESOURCE_EXHAUSTED, StatusCode.NOT_FOUND"})
     void tritonclientGetsResultsAndRefusals(String protocol, String overloadStatus, String unknownStatus) {
+        assumeInstalled("env", "python3", "-c", "import tritonclient." + protocol);
         Path script = TestCluster.CHECKOUT.resolve("system-tests/src/test/resources/triton_interoperability.py");
         String address = protocol.equals("http") ? gateway.http() : gateway.grpc();
         assertThat(runCommand(List.of(
