@@ -1,0 +1,34 @@
+# The load generator, the history and the checker
+
+Every tuning decision rests on this tool. It has to be right about a 30 ms request at p99 while it also sends 70,000 attempts a second for another model, and its history has to fit through a 64 MiB copy from many hosts. Figures are from one 32-core machine that other work was using, unless they say otherwise.
+
+## Generator
+
+| Option | Finding | Decision |
+|---|---|---|
+| grpc-java stubs | Not built. Its server side costs 11 µs a call against 5 µs for Netty's HTTP/2 codec, and it hides second replies and stream resets, which P1 is about. | Only through `--protocol java-client`, where the client is the subject |
+| Netty's frame reader and HPACK encoder, with flow control of our own and one buffer per loop turn | See the measurement below | Chosen |
+| One event loop for all services | Not built: a burst of retries would sit in front of the receipts' timer | A thread and connections for each service; a storm gets one thread per 50,000 attempts/s |
+| G1 with a 5 ms pause target | Not measured: a 5 ms pause is half of the receipts' margin | ZGC, with the heap touched before the load |
+
+One run of a storm on 6 workers with 64 slots, with the generator pinned to 3 cores: 87,000 attempts/s at the peak, 1.6 cores on average, and a send lag of 0.07 ms at p50 and 2.5 ms at p99. The 3,000 receipts/s beside it had a p99 of 36.8 ms for 30 ms of compute. In dense `month-end` the lag at p99 was 0.8 ms.
+
+The first ZGC setting, half of the machine's memory, printed a `max_map_count` warning on every command, because ZGC wants about 1,800 mappings per GiB of maximum heap. The limit is now 16 GiB.
+
+## History
+
+Answers are verified on the generator, which tries the header of each of the model's artifacts and records which digest the reply named for the one that matched. So a generator needs no artifact and no digest, and the history needs no payload. Attempts are stored by column as differences in 10 µs ticks, send times rounded down and end times up, so rounding can never create a violation.
+
+The guess was 4 bytes an attempt. It is 5.1 at 400 workers (1.8 million attempts) and 5.7 at 4,000 (10.0 million, 57 MB), because latencies at that resolution are noise. Coarser ticks were not tried.
+
+## Checker
+
+- **P3.** Counting admissions per second misses a violation that straddles two seconds, and replaying a token bucket at send times reports violations that did not happen, because an admission lies anywhere between send and reply. The checker counts the attempts that lie wholly inside an interval, for every interval, with a segment tree; a test compares it with exhaustive search. The price is blindness to an excess below rate × latency.
+- **P6.** "No pinned replica disappears" is wrong: pinned replicas move in rollouts, and are surplus when a paused worker returns. The rule is that the warm set must not shrink by it. Reserved slots are not visible to a client, so the rule is on their effect: requests within 80% of the reserve succeed.
+- **P1.** A first design closed a gateway's connections when its readiness probe timed out. On a busy machine that would make the generator lose requests itself and blame the pool. Connections now only stop taking new requests.
+
+## What the first dense run taught
+
+Gateways that used 0.27 cores each answered refusals in 3.7 s, and the report could not say why. The cause was outside the pool: all nodes shared one scheduler autogroup, whose weight Linux divides among CPUs by runnable threads, so beside 1,000 runnable worker threads a pinned gateway lost its CPU to any other process. The report now has the time that gateway and generator threads wait for a CPU, from `schedstat`.
+
+The store's counters read as zero under TLS, because `/metrics` needs a client certificate and the sampler ignored the status. A store that never answers now fails the run.

@@ -1,0 +1,65 @@
+# Real machines: the full tier and ten times that
+
+The dense tier waits instead of computing, and moves artifacts of 1/256 the size. These runs burn CPU and move 2 GiB files between virtual machines, and then put 4,000 worker processes on real sockets.
+
+**The machines** are AMD EPYC cloud VMs with 4 GiB a core, whose speeds differ by up to 2x. Their traffic goes through user-space tunnels on their own cores. Between 49 idle hosts, a round trip took 1.6 to 6.7 ms at p50 (mostly 2 to 3) and 2.8 to 43 ms at p99, and one TCP stream carried 52 to 206 MB/s (median about 90). Every figure is one run with seed 1, of `modelpool host` (docs/benchmarks.md).
+
+## Rehearsal: 40 workers
+
+| Attempt | Result |
+|---|---|
+| Chains with the first pacer (0fc30c8) | The store sent 2.4 GB in 125 s. With an MTU of 60,000, a slow connection waits for delayed acknowledgements, reads that as a 32 ms queue, and stays near 1.4 MB/s. |
+| Workers' pacing off (9c29df8) | No better. The guess was that peers were slow; it was the store, which had no such switch. |
+| The second pacer (a5eb276) | Pinned replicas in 76 s. Under load, a cold 2 GiB replica took 72 to 90 s through chains, and the receipt reserve 37 s. Receipt p99 was 71 ms. P3 was violated: during one stall, 101 quota refusals took more than 100 ms. |
+
+After these, large artifacts went to the swarm, the pacer got a floor, and the wait for a token got a 60 ms limit. The harness got `--start-when-ready`, because set-up time over unknown links cannot be guessed.
+
+## Full tier: 400 two-core workers, `burn`, real sizes
+
+Commit 6b952a8; 8 gateways, 3 controllers and 4 generators on 4 cores each; an 8-core store. Partitions were real, and took 4 to 7 s to reach every host. Clock error was at most 19 ms.
+
+| | Goal | `month-end` (`--extend 80`) | `month-end-standby` | `reload-storm` (`--extend 60`) |
+|---|---|---|---|---|
+| P1 to P6 (no scenario here exercises P7) | Hold | Held | Held | Held |
+| Receipt p50 | | 37 ms | 38 ms | 37 ms |
+| Receipt p99 | 60 ms | **86 ms** | **76 ms** | **75 ms** |
+| Worst second | 180 ms | 160 ms | 105 ms | 161 ms |
+| Receipts in time | 99.9% | 99.9925% | 99.9979% | 99.9958% |
+| Invoice goodput after scale-out | 90% of the bound | 5,208/s; about 4,850/s (91%) before the paused workers returned | **4,745/s (89.5%)** with 40 workers down | 5,500/s (100%) |
+| Time to 90% of the bound | 54 s (2 x (24 + 3)) | 43 s | First window: 5,085/s | 25 s |
+| Receipt reserve whole again | | 12.7 s | Never short | 11.6 s |
+| Store reads after the warm-up | | None | None | One copy each of three small models |
+| Small models in time | | 99.977% | 99.994% | 99.73% |
+| Leader, mean / peak cores | | 0.16 / 0.61 | 0.15 / 0.54 | 0.19 / 0.96 |
+
+From empty disks, the pinned replicas were ready 51 to 61 s after the pool was applied.
+
+**The miss on p99.** It is 44 ms before the surge, about 102 ms while 300 workers transfer, and 73 ms once the shared slots are full. The first guess for the last figure was hedging or queueing behind a busy slot. One gateway's counters ruled that out: of 2,281 receipts in 6 s, 2 were hedged and 22 refused by a worker, but 197 took more than 50 ms. On one worker, the receipt thread ran for 2.77 s of 5 s and waited 0.25 s for its CPU. With both cores computing, a kernel thread of the VM (7% of a core, in bursts), the tunnel, the worker and the harness all had to take time from a slot. That is one sample, so it is a lead and not a proof. The harness's part, reading the PSS of a 2 GiB process on every host every 10 s, is now limited to eight hosts; the tier was not rerun. The next thing to try is a worker with one core more than slots.
+
+## 10x tier: 4,000 workers, 602 models, 105,000 requests/s
+
+`month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**
+
+| | Run 1 (9dffd98) | Run 2 (9dffd98) | Run 3 (24919d4) | 400 workers, as run 3 |
+|---|---|---|---|---|
+| Gateway hosts; workers on a 4-core host | 2 cores; 20 | 4 cores; 32 | 4 cores; 32 | 4 cores; 32 |
+| Violated | P2, P3, P4, P6 | P2, P3, P4, P6 | P2, P3, P4 | None |
+| Receipt p50 / p99 | 62 ms / no result | 45 / 279 ms | 52 / 273 ms | 38 / 73 ms |
+| Receipts in time | 93.2% | 98.1% | 97.9% | 99.83% |
+| Invoice goodput, 28 to 62 s | 22,046/s | 49,531/s | 49,324/s (93% of the bound) | 5,218/s |
+| Gateway CPU per request | Some histories missing | 285 µs | 299 µs (1.5x; goal 1.25x) | 197 µs |
+| A gateway thread waits for a CPU | 54% | 24% | 23% | 13% |
+| Leader, mean / peak cores (goal 2) | 0.85 / 1.46 | 0.64 / 1.13 | 0.63 / 1.08 | 0.18 / 0.66 |
+| First policy: acknowledged / on every worker | 3.5 / 9.9 s | 6.0 / 18.9 s | 6.0 / 14.3 s | 0.7 / 1.3 s |
+
+Run 1's figures lack 19 gateway hosts' resource samples, but no attempt. The 400-worker set-up beside run 2 gave a p99 of 67 ms.
+
+- **The gateway hosts are the main limit.** In run 2, a gateway at 2,600 requests/s used 0.68 cores in its loop while the tunnel used 1.2 more, and the median round trip of its connections was 13 ms. Most late receipts fall in the 10 s after the surge, when about 3,000 model processes start. How much is the tunnels and how much is the mesh of 160,000 connections was not separated.
+- **Quota aggregation fails when gateways are slow.** In run 1 it admitted about 22,000 invoices a second of a 55,000 quota, and refused a tenth of the small models' requests.
+- **P4 fails for the first policy only.** Sending all 602 models to 4,000 workers fills the leader's link, and 3,400 workers dropped their sessions as silent meanwhile. A change of one quota after run 3, with the load stopped, was acknowledged in 0.41 s and on all 3,800 live workers within 0.97 s. Compressing or relaying a whole policy would fix the first case.
+- **The harness stalled the leader.** In run 1, 240 hosts each read the 2.9 MB status (0.16 s each) within 13 s to choose victims. That coincided with two elections and controllers of 1.6 GiB. The first guess was garbage collection, but a leader's live heap is under 80 MB. In run 2 the hosts' samples differed, so 411 workers failed instead of 400. The first host now serves one sample, and run 3 had no election and controllers of 334 MiB. The leader still does not limit concurrent status requests.
+- **Planning** averaged 3.8 ms a round, but the longest round while the first replicas were being placed took 233 ms (goal 100). A leader failover at this size was not timed.
+
+## What would break at 40,000 workers
+
+On paper: the mesh would have 16 million connections, and 40,000 on each gateway; one gateway would aggregate a quota for 400; a status would be 29 MB; and a whole policy would take the leader's link for minutes. Run 3 suggests that the gateway's cost already grows with the mesh. Cells of about 1,000 workers, each with its own gateways and planner and a share of every quota, would bound all four.
