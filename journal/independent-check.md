@@ -44,7 +44,7 @@ judged from the leader's status and says nothing about reserved slot time, excep
 
 ## Runs
 
-The 32-core machine was shared with other work (load average up to 200 to 1,500), and the runs had a raised scheduling
+The 32-core machine was shared with other work (peak load average 28 to 1,481), and the runs had a raised scheduling
 weight. The generator's own p99 delay was at most 5 ms. Run 1 lacked phase 3. Every run is listed.
 
 | Run | Commit | Seed, gateways | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
@@ -52,6 +52,11 @@ weight. The generator's own p99 delay was at most 5 ms. Run 1 lacked phase 3. Ev
 | 1 | f3d261f | 1, 3 | 67,143 | 62 | 315 | 11 | 34 ms | 0.58 s | All hold |
 | 2 | 1ae5bfc | 2, 4 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
 | 3 | 404cad2 | 3, 5 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
+| 4 | afcadb4 | 3, 5 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but see below |
+
+Run 4 repeats run 3's options after the fixes below. Its P7 verdict does not clear finding 1, which nothing has fixed and
+which depends on timing: the same refusals, 33 to 37 each time, followed three gateway faults in phases that P7 does not
+judge.
 
 Besides these, the interface was tried with one-off scripts on default and odd-sized clusters: every command in the
 runbook, round trips, `If-Match`, the three flags, about 40 bad pools, files and options, restarts of each role without
