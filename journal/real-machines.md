@@ -25,10 +25,10 @@ Commit 6b952a8; 8 gateways, 3 controllers and 4 generators on 4 cores each; an 8
 | Receipt p99 | 60 ms | **86 ms** | **76 ms** | **75 ms** |
 | Worst second | 180 ms | 160 ms | 105 ms | 161 ms |
 | Receipts in time | 99.9% | 99.9925% | 99.9979% | 99.9958% |
-| Invoice goodput after scale-out | 90% of the bound | 5,208/s; about 4,850/s (91%) before the paused workers returned | **4,745/s (89.5%)** with 40 workers down | 5,500/s (100%) |
+| Invoice goodput after scale-out | 90% of the bound | 5,208/s; 4,800/s (91%) just before the paused workers returned | **4,745/s (89.5%)** with 40 workers down | 5,500/s (100%) |
 | Time to 90% of the bound | 54 s (2 x (24 + 3)) | 43 s | First window: 5,085/s | 25 s |
 | Receipt reserve whole again | | 12.7 s | Never short | 11.6 s |
-| Store reads after the warm-up | | None | None | One copy each of three small models |
+| Store reads after the warm-up | | None | None | 768 MiB; at most one copy of any artifact |
 | Small models in time | | 99.977% | 99.994% | 99.73% |
 | Leader, mean / peak cores | | 0.16 / 0.61 | 0.15 / 0.54 | 0.19 / 0.96 |
 
