@@ -40,7 +40,7 @@ From empty disks, the pinned replicas were ready 51 to 61 s after the pool was a
 
 `month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**
 
-| | Run 1 (9dffd98) | Run 2 (9dffd98) | Run 3 (24919d4) | 400 workers, as run 3 |
+| | Run 1 (7c2ad6a) | Run 2 (7c2ad6a) | Run 3 (8bd625b) | 400 workers, as run 3 |
 |---|---|---|---|---|
 | Gateway hosts; workers on a 4-core host | 2 cores; 20 | 4 cores; 32 | 4 cores; 32 | 4 cores; 32 |
 | Violated | P2, P3, P4, P6 | P2, P3, P4, P6 | P2, P3, P4 | None |
