@@ -27,3 +27,6 @@ They are flat, but the faults restart nodes, so few processes lived for the whol
 A new leader took a worker's revision from its first message after the hello, and until then listed it as live with
 revision 0 and no replicas. That the workers themselves had the revision is an inference from the code: a node never goes
 back to an older one. The status now lists a worker only from its first report (`PlannerReserveTest` covers it). The checker is unchanged. The 30-minute run was not repeated after the fix.
+
+The dense `policy-change` showed the same defect as violations of P4 and P6 at a5f1f09 (receipt p99 38.4 ms, worst second
+105 ms). At e6f8c07, with the fix and on another machine, it held all seven promises (44.1 and 166 ms).
