@@ -1,15 +1,15 @@
 # The baseline
 
-The tag `baseline` (2dcdecc) is the first whole version: least-in-flight routing with hedging, and every load straight from
+The tag `baseline` (505fc5c) is the first whole version: least-in-flight routing with hedging, and every load straight from
 the store. It already has the approval lease, pool-wide quotas and the disk cache, because those were written alongside.
 It lacks the `status` command, which came ten minutes later; the admin API has the status.
 
 ## Dense tier
 
 `bin/modelpool bench month-end --compute wait --size-scale 1/256 --seed N` on an otherwise idle 32-core AMD EPYC virtual
-machine, alternating with 054a1c5. Cells: seeds 1, 2, 3.
+machine, alternating with e203d53. Cells: seeds 1, 2, 3.
 
-| | `baseline` | 054a1c5 |
+| | `baseline` | e203d53 |
 |---|---|---|
 | Cluster start | 45.0, 33.0, 33.9 s | 29.6, 30.9, 28.3 s |
 | Pinned replicas ready after a further | 30.1, 26.9, 27.5 s | 11.4, 13.1, 11.9 s |
@@ -24,7 +24,7 @@ machine, alternating with 054a1c5. Cells: seeds 1, 2, 3.
 | Copies of the invoice artifact read from the store | 248, 253, 297 | 0 |
 | Promises violated | P2, P3 and P6 twice; P6 once | None |
 
-054a1c5 adds start-or-refuse, backlog routing, admission without a standing queue, peer transfer, load priorities and
+e203d53 adds start-or-refuse, backlog routing, admission without a standing queue, peer transfer, load priorities and
 warm-ups. This table does not separate them; the other journal entries do, as far as they were measured.
 
 **The baseline's invoice goodput is a defect, not the cost of loading from the store.** It held requests for a model with
@@ -33,7 +33,7 @@ served at least 400/s, so a ratio against its goodput means nothing.
 
 ## Scale 0.1
 
-One run of bfeb90a, five commits before the tag, over gRPC on a shared machine: P1 to P6 held, receipt p99 56.6 ms, worst
+One run of d0eaf47, five commits before the tag, over gRPC on a shared machine: P1 to P6 held, receipt p99 56.6 ms, worst
 second 72.5 ms, all 24,060 receipts in time.
 
 ## A wrong first reading

@@ -18,7 +18,7 @@ receipt p99 of 56 ms for 30 ms of compute.
 
 ## Virtual time
 
-`benchmarks/dispatch/run 1` at commit 2ea2ac0, one seed: the production router and slot scheduler, the month-end pool with 5,500
+`benchmarks/dispatch/run 1` at commit 3250b08, one seed: the production router and slot scheduler, the month-end pool with 5,500
 invoices/s beside 3,000 receipts/s, and a quarter of the receipt workers paused. Cells: p99 in ms before the fault / in its first
 second / after it (attempts per request). "None" means that over 1% had no result.
 
@@ -78,11 +78,11 @@ more per request fills the slots, so on a noisy host lower `--max-utilization`.
 
 ## Real processes
 
-`month-end-standby` at scale 0.1, `wait`, size scale 1/256, commit cc763b7.
+`month-end-standby` at scale 0.1, `wait`, size scale 1/256, commit 489e9d0.
 
 | Run | Receipt p99 ms | In time | Conditions |
 |---|---|---|---|
-| Start-or-refuse, commit 6a65004, 80 s | 39.0 (worst second 49.9) | 100% | Beside builds; generator lag p99 1.6 ms |
+| Start-or-refuse, commit 70849af, 80 s | 39.0 (worst second 49.9) | 100% | Beside builds; generator lag p99 1.6 ms |
 | Start-or-refuse, first 35 s | 61 | 100% | Five clusters at once; generator lag p99 7 ms |
 | Idle tokens, the same | 71.4 | 99.99% | The same |
 | No priorities, reserves, pinning or quotas | 161 | 99.62% | The same; invoices 94% successful instead of 87% |

@@ -26,6 +26,6 @@ With 5% of all messages delayed by 3 ms on average, 0.5% of the requests are hed
 - Hedging suits least-in-flight badly. An attempt queued behind another gateway's looks like a dead worker, so half of all
   requests are hedged, which is the whole budget. Its p99 is 70 ms with hedging and 65.5 ms without.
 - Probing every late attempt of a non-critical model doubled the messages of half of the invoices. See `surge-cpu.md`.
-- On 400 real two-core hosts with `burn` (commit 6b952a8), the receipt p99 stayed at 73 to 75 ms once both cores were busy,
+- On 400 real two-core hosts with `burn` (commit 20384b7), the receipt p99 stayed at 73 to 75 ms once both cores were busy,
   against 44 ms before. That is two service times plus detection, so over 1% of the first attempts were late there. The cause
   was not found. Preferring replicas by their measured latency is the next thing to try.

@@ -49,10 +49,10 @@ weight. The generator's own p99 delay was at most 5 ms. Run 1 lacked phase 3. Ev
 
 | Run | Commit | Seed, gateways | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
 |---|---|---|---|---|---|---|---|---|---|
-| 1 | f3d261f | 1, 3 | 67,143 | 62 | 315 | 11 | 34 ms | 0.58 s | All hold |
-| 2 | 1ae5bfc | 2, 4 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
-| 3 | 6fd303b | 3, 5 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
-| 4 | afcadb4 | 3, 5 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but see below |
+| 1 | f533eb8 | 1, 3 | 67,143 | 62 | 315 | 11 | 34 ms | 0.58 s | All hold |
+| 2 | d78c11c | 2, 4 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
+| 3 | 6609473 | 3, 5 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
+| 4 | e81625f | 3, 5 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but see below |
 
 Run 4 repeats run 3's options after the fixes below. Its P7 verdict does not clear finding 1, which nothing has fixed and
 which depends on timing: the same refusals, 33 to 37 each time, followed three gateway faults in phases that P7 does not

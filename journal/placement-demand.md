@@ -48,7 +48,7 @@ that the planner counted instead were still loading. A load is now cancelled onl
 
 ## On real processes
 
-Scale 0.1 (`bench SCENARIO --scale 0.1 --compute wait --size-scale 1/256`, 629743e, one run each, all five at once on a shared machine):
+Scale 0.1 (`bench SCENARIO --scale 0.1 --compute wait --size-scale 1/256`, e3ab1d8, one run each, all five at once on a shared machine):
 
 | Scenario | Invoice goodput (goal) | Small models' success (goal) | Reserve whole after |
 |---|---|---|---|
@@ -62,9 +62,9 @@ Dense `month-end`, on the same shared machine. The planner asked for 356 invoice
 
 | Commit | Replica changes per 5 s before the surge | Goodput from 23 to 26 s (goal 4,770) | Note |
 |---|---|---|---|
-| 423a134 | 6, 5, 5 | 696 | 827 late receipts, nearly all in the surge's first second |
-| 60686c0 | About 200 loads always under way | About 500 | Collapsed, beside two runs of my own |
-| 629743e | 0, 0, 0 | 692 | 528 late receipts in that second |
+| 8eb703b | 6, 5, 5 | 696 | 827 late receipts, nearly all in the surge's first second |
+| 4e0a8da | About 200 loads always under way | About 500 | Collapsed, beside two runs of my own |
+| e3ab1d8 | 0, 0, 0 | 692 | 528 late receipts in that second |
 
 The collapse was a feedback loop. 200 concurrent standby loads saturated the CPUs, which stretched service times and failed requests, and the planner answered with
 800 more loads. Now standby loads are limited to a quarter of the workers, and while more loads run than a sixth of the workers, service times and headroom rise 15 times more slowly.
@@ -72,6 +72,6 @@ The collapse was a feedback loop. 200 concurrent standby loads saturated the CPU
 Spreading a surge's assignments over 0.4 s did not save the receipts of its first second: 400 workers on about 20 CPUs cannot start 360 processes of 170 ms each unnoticed.
 Slowing every pool for that would waste seconds where workers have their own machines. So workers report a machine id, and only those of one machine take turns.
 
-At ff8312d, one run: 32 late receipts in the whole run, goodput 4,432 from 23 to 26 s and 5,179 afterwards (goal 5,035), the reserve whole after 6.7 s
+At d2bc773, one run: 32 late receipts in the whole run, goodput 4,432 from 23 to 26 s and 5,179 afterwards (goal 5,035), the reserve whole after 6.7 s
 instead of 16.4 s, and no replica change before the surge. That commit also has cheaper transfers of small artifacts, and the machine was less busy,
 so the gain of taking turns by itself is not known. Loads for reserves do not take turns yet, which may matter when 100 workers of one machine restart.

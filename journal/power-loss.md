@@ -1,6 +1,6 @@
 # Power loss
 
-Killing a process keeps the page cache, so only a power loss tests `fsync`. Three controllers and the store ran at e6f8c07 on
+Killing a process keeps the page cache, so only a power loss tests `fsync`. Three controllers and the store ran at 5c9b849 on
 four virtual machines whose unsynced writes could be dropped. A fifth changed a quota in a loop, through each controller in
 turn, and pushed 8 MiB artifacts in another. All four machines lost power at the same moment, three times in 85 s, and were
 started again 3 s later, with no operator action.

@@ -8,15 +8,15 @@ The dense tier waits instead of computing, and moves artifacts of 1/256 the size
 
 | Attempt | Result |
 |---|---|
-| Chains with the first pacer (0fc30c8) | The store sent 2.4 GB in 125 s. With an MTU of 60,000, a slow connection waits for delayed acknowledgements, reads that as a 32 ms queue, and stays near 1.4 MB/s. |
-| Workers' pacing off (9c29df8) | No better. The guess was that peers were slow; it was the store, which had no such switch. |
-| The second pacer (a5eb276) | Pinned replicas in 76 s. Under load, a cold 2 GiB replica took 72 to 90 s through chains, and the receipt reserve 37 s. Receipt p99 was 71 ms. P3 was violated: during one stall, 101 quota refusals took more than 100 ms. |
+| Chains with the first pacer (bb483e7) | The store sent 2.4 GB in 125 s. With an MTU of 60,000, a slow connection waits for delayed acknowledgements, reads that as a 32 ms queue, and stays near 1.4 MB/s. |
+| Workers' pacing off (6bd8d5f) | No better. The guess was that peers were slow; it was the store, which had no such switch. |
+| The second pacer (55f35f7) | Pinned replicas in 76 s. Under load, a cold 2 GiB replica took 72 to 90 s through chains, and the receipt reserve 37 s. Receipt p99 was 71 ms. P3 was violated: during one stall, 101 quota refusals took more than 100 ms. |
 
 After these, large artifacts went to the swarm, the pacer got a floor, and the wait for a token got a 60 ms limit. The harness got `--start-when-ready`, because set-up time over unknown links cannot be guessed.
 
 ## Full tier: 400 two-core workers, `burn`, real sizes
 
-Commit 6b952a8; 8 gateways, 3 controllers and 4 generators on 4 cores each; an 8-core store. Partitions were real, and took 4 to 7 s to reach every host. Clock error was at most 19 ms.
+Commit 20384b7; 8 gateways, 3 controllers and 4 generators on 4 cores each; an 8-core store. Partitions were real, and took 4 to 7 s to reach every host. Clock error was at most 19 ms.
 
 | | Goal | `month-end` (`--extend 80`) | `month-end-standby` | `reload-storm` (`--extend 60`) |
 |---|---|---|---|---|
@@ -40,7 +40,7 @@ From empty disks, the pinned replicas were ready 51 to 61 s after the pool was a
 
 `month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**
 
-| | Run 1 (7c2ad6a) | Run 2 (7c2ad6a) | Run 3 (8bd625b) | 400 workers, as run 3 |
+| | Run 1 (e75b451) | Run 2 (e75b451) | Run 3 (4f62c22) | 400 workers, as run 3 |
 |---|---|---|---|---|
 | Gateway hosts; workers on a 4-core host | 2 cores; 20 | 4 cores; 32 | 4 cores; 32 | 4 cores; 32 |
 | Violated | P2, P3, P4, P6 | P2, P3, P4, P6 | P2, P3, P4 | None |

@@ -1,6 +1,6 @@
 # Thirty minutes of random faults
 
-`bin/modelpool bench soak --scale 0.05 --compute wait` at 6b952a8: 20 workers, 4 gateways, 98 faults on every role, 17
+`bin/modelpool bench soak --scale 0.05 --compute wait` at 20384b7: 20 workers, 4 gateways, 98 faults on every role, 17
 changes, 686,050 requests. The machine was shared, with 25 of its 32 cores busy on average.
 
 | Promise | Result |
@@ -28,5 +28,5 @@ A new leader took a worker's revision from its first message after the hello, an
 revision 0 and no replicas. That the workers themselves had the revision is an inference from the code: a node never goes
 back to an older one. The status now lists a worker only from its first report (`PlannerReserveTest` covers it). The checker is unchanged. The 30-minute run was not repeated after the fix.
 
-The dense `policy-change` showed the same defect as violations of P4 and P6 at a5f1f09 (receipt p99 38.4 ms, worst second
-105 ms). At e6f8c07, with the fix and on another machine, it held all seven promises (44.1 and 166 ms).
+The dense `policy-change` showed the same defect as violations of P4 and P6 at 9b423e3 (receipt p99 38.4 ms, worst second
+105 ms). At 5c9b849, with the fix and on another machine, it held all seven promises (44.1 and 166 ms).

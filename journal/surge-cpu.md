@@ -52,9 +52,9 @@ differences are only indicative.
 
 | Commit | Change | Receipts late or refused | Receipt p99 ms | Invoices/s at 15-18 s / 20-62 s | Gateways' wait for a CPU |
 |---|---|---|---|---|---|
-| 8bc7fce | Trap limits, sweep | 1,733 | 82.6 | 2,005 / 4,685 | 5% |
-| ed3481b | Probes, tables, CPUs | 371 | 65.7 | 4,003 / 4,872 | 16.0% |
-| cc763b7 | Small models avoid reserved slots; assignments spread over rounds | 66 | 52.6 | 3,488 / 5,041 | 10% |
+| 97cb527 | Trap limits, sweep | 1,733 | 82.6 | 2,005 / 4,685 | 5% |
+| e99e712 | Probes, tables, CPUs | 371 | 65.7 | 4,003 / 4,872 | 16.0% |
+| 489e9d0 | Small models avoid reserved slots; assignments spread over rounds | 66 | 52.6 | 3,488 / 5,041 | 10% |
 
 The goals of 40 ms and of 70 ms in the worst second are still missed. The slow seconds are 15 to 24, when the workers' CPUs are
 saturated by the surge and then by 35 process starts. From second 29 the p99 of a second is about 40 ms.
