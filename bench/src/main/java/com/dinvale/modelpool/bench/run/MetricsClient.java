@@ -31,7 +31,7 @@ final class MetricsClient implements AutoCloseable {
     private final Transport transport;
 
     MetricsClient(@Nullable Path credentialsDirectory) {
-        transport = new Transport(loop, new Security(credentialsDirectory, true));
+        transport = new Transport(loop, new Security(credentialsDirectory, credentialsDirectory == null));
     }
 
     /** Returns nothing if the node does not answer with 200. */
