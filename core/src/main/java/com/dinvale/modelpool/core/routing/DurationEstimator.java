@@ -26,6 +26,11 @@ final class DurationEstimator {
         }
     }
 
+    /** Makes the next sample replace the mean. */
+    void restartMean() {
+        sampleCount = 0;
+    }
+
     void addSample(long nanos) {
         excessNanos = nanos - meanNanos > excessNanos && sampleCount > 0
                 ? excessNanos * INCREASE_FACTOR

@@ -124,6 +124,8 @@ final class ModelRoute<P> {
             return false;
         }
         measuredNanos = nowNanos;
+        // At one sample per second, a moving average that a stall has inflated would refuse requests for a minute.
+        serviceTime.restartMean();
         return true;
     }
 

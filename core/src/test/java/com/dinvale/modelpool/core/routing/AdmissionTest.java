@@ -178,6 +178,22 @@ class AdmissionTest {
     }
 
     @Test
+    void serviceTimeInflatedByAStallRecoversWithTheNextMeasurement() {
+        pool.addModel("model", Priority.STANDARD, 180);
+        long[] serviceNanos = {30 * MILLISECOND};
+        pool.addWorker(128).addReplica("model", 0, 0, () -> serviceNanos[0]);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 500, 1, 0);
+        pool.clock.advanceBy(2 * SECOND);
+        serviceNanos[0] = 800 * MILLISECOND;
+        pool.clock.advanceBy(SECOND / 2);
+        serviceNanos[0] = 30 * MILLISECOND;
+
+        pool.clock.advanceBy(8 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(6, 9)).isEqualTo(1);
+    }
+
+    @Test
     void serviceTimeAboveTheDeadlineIsMeasuredAgain() {
         pool.addModel("model", Priority.STANDARD, 100);
         long[] serviceNanos = {500 * MILLISECOND};
