@@ -79,8 +79,8 @@ public sealed interface HistoryEvent {
      * CPU time since the previous sample.
      *
      * @param cpuMillisByNode by node id; {@code worker} is all of the host's workers, and {@code generator} this process
-     * @param contentionMillis {@code machine} is the time used by all processes; a gateway's id or {@code generator} is the
-     *     longest that one of its threads was runnable but waited for a CPU
+     * @param contentionMillis {@code machine} is the time used by all processes, and {@code stolen} the time that a
+     *     hypervisor withheld; a gateway's id or {@code generator} is the longest that one of its threads was runnable but waited for a CPU
      */
     record CpuSampled(long atMicros, Map<String, Long> cpuMillisByNode, Map<String, Long> contentionMillis)
             implements HistoryEvent {}

@@ -107,9 +107,14 @@ public record Report(
      * Whether the run had the CPUs that it needed, by second.
      *
      * @param machineCores used by all processes on the hosts, model processes and other work included
+     * @param stolenCores the time that a hypervisor withheld from the machine
      * @param gatewayWait the largest share of the second in which one gateway thread waited for a CPU
      */
-    public record Contention(List<Double> machineCores, List<Double> gatewayWait, List<Double> generatorWait) {}
+    public record Contention(
+            List<Double> machineCores,
+            List<Double> stolenCores,
+            List<Double> gatewayWait,
+            List<Double> generatorWait) {}
 
     public record Resources(double atS, boolean complete, Map<String, RoleResources> byRole) {}
 

@@ -66,19 +66,20 @@ final class ResourceStatistics {
     private static Report.Contention computeContention(History history) {
         List<List<Double>> series = Stream.<List<Double>>generate(
                         () -> new ArrayList<>(Collections.nCopies(history.countSeconds(), 0.0)))
-                .limit(3)
+                .limit(4)
                 .toList();
-        Report.Contention contention = new Report.Contention(series.get(0), series.get(1), series.get(2));
+        Report.Contention contention =
+                new Report.Contention(series.get(0), series.get(1), series.get(2), series.get(3));
         for (CpuSampled sample : history.selectEvents(CpuSampled.class)) {
             int second = history.findSecond(sample.atMicros() - RunClock.SECOND / 2);
             if (second >= 0 && second < history.countSeconds()) {
                 Objects.requireNonNullElse(sample.contentionMillis(), Map.<String, Long>of())
                         .forEach((key, millis) -> {
                             double seconds = (double) millis / 1000;
-                            if (key.equals("machine")) {
-                                contention
-                                        .machineCores()
-                                        .set(second, contention.machineCores().get(second) + seconds);
+                            if (key.equals("machine") || key.equals("stolen")) {
+                                List<Double> cores =
+                                        key.equals("machine") ? contention.machineCores() : contention.stolenCores();
+                                cores.set(second, cores.get(second) + seconds);
                             } else {
                                 List<Double> waits =
                                         key.equals("generator") ? contention.generatorWait() : contention.gatewayWait();

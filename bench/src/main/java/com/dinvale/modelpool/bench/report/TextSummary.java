@@ -117,8 +117,9 @@ public final class TextSummary {
                         entry -> entry.getKey() + " " + formatNumber(entry.getValue())));
         Report.Contention contention = report.cpu().contention();
         addLine(
-                "contention all processes %s cores; waiting for a CPU: a gateway %s, the generator %s",
+                "contention all processes %s cores, stolen %s; waiting for a CPU: a gateway %s, the generator %s",
                 formatMeanAndPeak(contention.machineCores(), 1, ""),
+                formatMeanAndPeak(contention.stolenCores(), 1, ""),
                 formatMeanAndPeak(contention.gatewayWait(), 100, "%"),
                 formatMeanAndPeak(contention.generatorWait(), 100, "%"));
         if (!report.memory().samples().isEmpty()) {
@@ -253,7 +254,8 @@ public final class TextSummary {
                 + formatNumber(report.cpu().leaderMeanCores()) + " pss_mib="
                 + formatNumber(report.memory().peakPssMib()) + " lag_p99="
                 + formatNumber(report.generator().lagP99Ms()) + " gateway_cpu_wait="
-                + formatMeanAndPeak(report.cpu().contention().gatewayWait(), 100, "%"));
+                + formatMeanAndPeak(report.cpu().contention().gatewayWait(), 100, "%") + " stolen_cores="
+                + formatMeanAndPeak(report.cpu().contention().stolenCores(), 1, ""));
         return String.join(" | ", parts);
     }
 

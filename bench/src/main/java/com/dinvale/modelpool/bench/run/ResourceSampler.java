@@ -70,6 +70,7 @@ public final class ResourceSampler {
                 "machine",
                 MILLIS_PER_TICK
                         * takeIncrease("machine", Arrays.stream(ticks).limit(7).sum() - ticks[3] - ticks[4]));
+        millis.put("stolen", MILLIS_PER_TICK * takeIncrease("stolen", ticks[7]));
         if (generatesLoad) {
             millis.put(
                     "generator", readLongestWaitMillis(ProcessHandle.current().pid(), "load-"));
