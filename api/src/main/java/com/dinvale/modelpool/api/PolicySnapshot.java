@@ -3,12 +3,14 @@ package com.dinvale.modelpool.api;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable {@link Policy}, indexed by model name. */
+/** An immutable {@link Policy}, indexed by model name. A worker's has only the models of an excerpt. */
 public final class PolicySnapshot {
     /** The state of a node that has not received a policy. */
     public static final PolicySnapshot NONE = new PolicySnapshot(Policy.getDefaultInstance());
@@ -65,8 +67,7 @@ public final class PolicySnapshot {
      */
     public PolicySnapshot applyUpdate(PolicyUpdate update) {
         Policy next = update.getPolicy();
-        if (next.getRevision() <= getRevision()
-                || (getRevision() != 0 && !next.getClusterId().equals(policy.getClusterId()))) {
+        if (next.getRevision() <= getRevision() || isForeign(next)) {
             return this;
         }
         if (update.getBaseRevision() == 0) {
@@ -80,5 +81,39 @@ public final class PolicySnapshot {
         next.getModelsList().forEach(model -> models.put(model.getName(), model));
         return new PolicySnapshot(
                 next.toBuilder().clearModels().addAllModels(models.values()).build());
+    }
+
+    /** Creates the excerpt for a worker that has, or is about to load, replicas of {@code modelNames}. */
+    public PolicyExcerpt createExcerpt(Collection<String> modelNames) {
+        PolicyExcerpt.Builder excerpt = PolicyExcerpt.newBuilder();
+        Policy.Builder part =
+                Policy.newBuilder().setClusterId(policy.getClusterId()).setRevision(getRevision());
+        for (String name : modelNames) {
+            ModelPolicy model = modelsByName.get(name);
+            if (model != null) {
+                part.addModels(model);
+            } else {
+                excerpt.addAbsentModels(name);
+            }
+        }
+        return excerpt.setPolicy(part).build();
+    }
+
+    /**
+     * Returns the snapshot of {@code excerpt}. Returns this snapshot if the excerpt is older, belongs to another cluster,
+     * or does not name each of {@code requiredModels}, whose approval would then be unknown.
+     */
+    public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Collection<String> requiredModels) {
+        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy());
+        for (String name : requiredModels) {
+            if (next.findModel(name) == null && !excerpt.getAbsentModelsList().contains(name)) {
+                return this;
+            }
+        }
+        return next.getRevision() < getRevision() || isForeign(next.policy) ? this : next;
+    }
+
+    private boolean isForeign(Policy other) {
+        return getRevision() != 0 && !other.getClusterId().equals(policy.getClusterId());
     }
 }

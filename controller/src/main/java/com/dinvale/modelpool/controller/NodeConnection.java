@@ -1,11 +1,15 @@
 package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.Redirect;
+import com.dinvale.modelpool.core.policy.ExcerptFeed;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -27,6 +31,9 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private NodeHello hello = NodeHello.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
+
+    /** Null if the node gets the whole policy. */
+    private @Nullable ExcerptFeed excerpts;
     /** The revision of the last difference that skipped revisions; it does not fit a node that got one of those. */
     private long gapEndRevision;
 
@@ -56,6 +63,10 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         }
         policyRevision = message.getPolicyRevision();
         if (registry != null) {
+            if (excerpts != null && message.hasWorkerReport()) {
+                excerpts.recordReport(message.getWorkerReport());
+                sendExcerpt(excerpts, registry.getPolicy());
+            }
             registry.deliverMessage(this, message);
             return;
         }
@@ -85,6 +96,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     void beginSession(SessionRegistry owner) {
         registry = owner;
+        excerpts = hello.getAcceptsPolicyExcerpts() ? new ExcerptFeed() : null;
     }
 
     void redirectNode(String leaderAddress, String errorMessage) {
@@ -98,10 +110,19 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     /** Sends the current policy, unless the node has it or it is on its way. */
     void sendPolicy(PolicyPublisher publisher) {
         long baseRevision = Math.max(sentRevision, policyRevision);
-        if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
+        if (excerpts != null) {
+            sendExcerpt(excerpts, publisher.getPolicy());
+        } else if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
             link.sendFrame(publisher.getUpdateFrame(baseRevision));
             sentRevision = publisher.getPolicy().getRevision();
             gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
+        }
+    }
+
+    private void sendExcerpt(ExcerptFeed feed, PolicySnapshot policy) {
+        PolicyExcerpt excerpt = feed.takeExcerpt(policy, policyRevision);
+        if (excerpt != null) {
+            send(ControllerMessage.newBuilder().setPolicyExcerpt(excerpt).build());
         }
     }
 
@@ -139,6 +160,16 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
             link.send(message);
             lastSendNanos = scheduler.getNanos();
         }
+    }
+
+    @Override
+    public void sendAssignment(Assignment assignment) {
+        send(ControllerMessage.newBuilder()
+                .setAssignment(
+                        excerpts != null && registry != null
+                                ? excerpts.attachExcerpt(assignment, registry.getPolicy())
+                                : assignment)
+                .build());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 
@@ -14,6 +15,9 @@ public interface NodeSession {
     long getLastMessageNanos();
 
     void send(ControllerMessage message);
+
+    /** Sends {@code assignment} to a worker, with the policy of the models that it names. */
+    void sendAssignment(Assignment assignment);
 
     void close();
 }

@@ -119,6 +119,10 @@ final class SessionRegistry {
         }
     }
 
+    PolicySnapshot getPolicy() {
+        return publisher.getPolicy();
+    }
+
     int getSessionCount(NodeRole role) {
         return role == NodeRole.GATEWAY ? gatewayCount : sessions.size() - gatewayCount;
     }

@@ -10,6 +10,8 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
@@ -54,6 +56,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
+    private boolean acceptsExcerpts;
     /** The revision that a gateway gives each worker right after its hello. */
     private volatile long relayedRevision;
 
@@ -119,6 +122,25 @@ class NodeSessionsTest {
         assertThat(workers)
                 .allMatch(worker -> worker.snapshotCount == 1 && worker.lastModelCount == 1 && !worker.closed);
         waitUntil(() -> workers.stream().allMatch(worker -> worker.heartbeatCount > 0));
+    }
+
+    @Test
+    void thousandsOfWorkersGetOnlyExcerpts() throws Exception {
+        acceptsExcerpts = true;
+        long startNanos = System.nanoTime();
+        List<Worker> workers = IntStream.range(0, WORKER_COUNT)
+                .mapToObj(index -> new Worker("worker-" + index, 1, "", 0))
+                .toList();
+        for (int rate = 1; rate <= 4; rate++) {
+            long revision = applyPool(rate);
+            waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == revision));
+            System.out.println("excerpt on " + WORKER_COUNT + " sessions after "
+                    + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+            startNanos = System.nanoTime();
+        }
+
+        assertThat(workers)
+                .allMatch(worker -> worker.snapshotCount == 0 && worker.lastModelCount == 1 && !worker.closed);
     }
 
     @Test
@@ -203,6 +225,7 @@ class NodeSessionsTest {
                     .setNodeId(id)
                     .setIncarnation(incarnation)
                     .setClusterId(clusterId)
+                    .setAcceptsPolicyExcerpts(acceptsExcerpts)
                     .setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
                     .build();
             dialController();
@@ -220,6 +243,14 @@ class NodeSessionsTest {
                     .setHello(hello)
                     .setPolicyRevision(revision)
                     .build());
+            if (hello.getAcceptsPolicyExcerpts()) {
+                link.send(NodeMessage.newBuilder()
+                        .setWorkerReport(WorkerReport.newBuilder()
+                                .addReplicas(ReplicaStatus.newBuilder()
+                                        .setModel("model-0")
+                                        .setDigest("sha256:%064x".formatted(0))))
+                        .build());
+            }
             revision = Math.max(revision, relayedRevision);
             loop.scheduleRepeating(
                     250_000_000,
@@ -234,6 +265,9 @@ class NodeSessionsTest {
                 snapshotCount += update.getBaseRevision() == 0 ? 1 : 0;
                 lastModelCount = update.getPolicy().getModelsCount();
                 revision = update.getPolicy().getRevision();
+            } else if (message.hasPolicyExcerpt()) {
+                lastModelCount = message.getPolicyExcerpt().getPolicy().getModelsCount();
+                revision = message.getPolicyExcerpt().getPolicy().getRevision();
             } else if (message.hasRedirect()) {
                 refusal = message.getRedirect().getErrorMessage();
             } else if (message.getBodyCase() == ControllerMessage.BodyCase.BODY_NOT_SET) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.policy.ExcerptFeed;
 import org.jspecify.annotations.Nullable;
 
 /** A model of a worker's or gateway's link to the leader, with the heartbeats and timeouts of the real one. */
@@ -69,6 +70,7 @@ final class ControlLink {
     final class Session {
         final Node node = process.node;
         final long helloRevision = listener.getPolicyRevision();
+        final ExcerptFeed excerpts = new ExcerptFeed();
         private final Leader leader;
         private final Network.Stream upstream;
         private final Network.Stream downstream;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.simulator;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.PolicyLog;
 import com.dinvale.modelpool.core.placement.Planner;
@@ -103,7 +104,8 @@ final class Leader implements PolicyLog {
             closeSession(replaced);
         }
         sessions.put(id, session);
-        if (session.helloRevision < state.policy().getRevision()) {
+        if (session.node instanceof GatewayNode
+                && session.helloRevision < state.policy().getRevision()) {
             session.sendToNode(ControllerMessage.newBuilder()
                     .setPolicyUpdate(state.policy().createUpdate(PolicySnapshot.NONE))
                     .build());
@@ -145,6 +147,8 @@ final class Leader implements PolicyLog {
         } else {
             if (message.hasWorkerReport()) {
                 pinnedChecker.recordReport(id, message.getWorkerReport(), term);
+                session.excerpts.recordReport(message.getWorkerReport());
+                sendExcerpt(session);
             }
             planner.onWorkerMessage(id, message);
         }
@@ -175,7 +179,21 @@ final class Leader implements PolicyLog {
                         .map(eviction -> eviction.getDigest() + " " + eviction.getCause())
                         .toList());
         pinnedChecker.checkAssignment(workerId, assignment, state.policy());
-        sendMessage(workerId, ControllerMessage.newBuilder().setAssignment(assignment));
+        ControlLink.Session session = sessions.get(workerId);
+        if (session != null) {
+            sendMessage(
+                    workerId,
+                    ControllerMessage.newBuilder()
+                            .setAssignment(session.excerpts.attachExcerpt(assignment, state.policy())));
+        }
+    }
+
+    private void sendExcerpt(ControlLink.Session session) {
+        PolicyExcerpt excerpt = session.excerpts.takeExcerpt(state.policy(), session.helloRevision);
+        if (excerpt != null) {
+            session.sendToNode(
+                    ControllerMessage.newBuilder().setPolicyExcerpt(excerpt).build());
+        }
     }
 
     private void sendMessage(String nodeId, ControllerMessage.Builder message) {
@@ -274,6 +292,7 @@ final class Leader implements PolicyLog {
             broadcastMessage(ControllerMessage.newBuilder()
                     .setPolicyUpdate(state.policy().createUpdate(previous))
                     .build());
+            sessions.values().forEach(this::sendExcerpt);
             authority.onPolicy();
             planner.applyPolicy(state.policy());
         }

@@ -74,8 +74,8 @@ final class WorkerNode extends Node {
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
-            if (message.hasPolicyUpdate()) {
-                core.applyPolicyUpdate(message.getPolicyUpdate());
+            if (message.hasPolicyExcerpt()) {
+                core.applyPolicyExcerpt(message.getPolicyExcerpt());
             } else if (message.hasAssignment()) {
                 core.applyAssignment(message.getAssignment());
             }

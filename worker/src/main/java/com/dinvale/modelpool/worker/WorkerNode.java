@@ -185,6 +185,7 @@ public final class WorkerNode implements RunningNode {
                     .setIncarnation(incarnation)
                     .setClusterId(core.getPolicy().getPolicy().getClusterId())
                     .setWorker(spec)
+                    .setAcceptsPolicyExcerpts(true)
                     .build();
         }
 
@@ -203,6 +204,7 @@ public final class WorkerNode implements RunningNode {
         public void onLeaderMessage(ControllerMessage message) {
             switch (message.getBodyCase()) {
                 case POLICY_UPDATE -> core.applyPolicyUpdate(message.getPolicyUpdate());
+                case POLICY_EXCERPT -> core.applyPolicyExcerpt(message.getPolicyExcerpt());
                 case ASSIGNMENT -> core.applyAssignment(message.getAssignment());
                 case TRACKER -> artifacts.onTrackerReply(message.getTracker());
                 default -> {}

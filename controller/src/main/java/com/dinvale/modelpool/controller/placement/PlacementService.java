@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the {@link Planner} to the leader's sessions, and tells the gateways which workers to dial. */
 public final class PlacementService implements LeaderService {
@@ -30,6 +32,8 @@ public final class PlacementService implements LeaderService {
 
     /** Bounds the state where every restart brings a new worker id. */
     private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
 
     private final LeaderContext context;
     private final PlacementMetrics metrics;
@@ -77,6 +81,7 @@ public final class PlacementService implements LeaderService {
             WorkerAddress address = WorkerAddress.newBuilder()
                     .setWorkerId(hello.getNodeId())
                     .setLinkAddress(hello.getWorker().getLinkAddress())
+                    .setIncarnation(hello.getIncarnation())
                     .build();
             addressesById.put(hello.getNodeId(), address);
             directoryChanges.addAdded(address);
@@ -113,7 +118,11 @@ public final class PlacementService implements LeaderService {
     private void runRound() {
         flushDirectory();
         long startNanos = context.getScheduler().getNanos();
+        boolean wasDiscovering = planner.isDiscovering();
         planner.planRound();
+        if (wasDiscovering && !planner.isDiscovering()) {
+            LOG.info("planning begins with {} workers", workerSessions.size());
+        }
         metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos);
     }
 
@@ -154,8 +163,7 @@ public final class PlacementService implements LeaderService {
     private void sendAssignment(String workerId, Assignment assignment) {
         NodeSession session = workerSessions.get(workerId);
         if (session != null) {
-            session.send(
-                    ControllerMessage.newBuilder().setAssignment(assignment).build());
+            session.sendAssignment(assignment);
         }
     }
 

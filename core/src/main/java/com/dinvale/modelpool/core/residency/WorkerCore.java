@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.residency;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -56,7 +57,7 @@ public final class WorkerCore<P> {
         this.spec = spec;
         this.leader = leader;
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
-        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyUpdate);
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
             @Override
             public void onFailure(ReplicaFailure failure) {
@@ -106,11 +107,21 @@ public final class WorkerCore<P> {
         return residency.isEmpty();
     }
 
-    /** Applies an update from the leader or a gateway, unless it is older, and drops the digests that it revokes. */
+    /** Applies a whole policy or a difference, unless it is older, and drops the digests that it revokes. */
     public void applyPolicyUpdate(PolicyUpdate update) {
-        PolicySnapshot next = policy.applyUpdate(update);
-        if (next.getRevision() != policy.getRevision()) {
-            policy = next;
+        adoptPolicy(policy.applyUpdate(update));
+    }
+
+    /** As {@link #applyPolicyUpdate}; an excerpt that omits the model of a replica is ignored too. */
+    public void applyPolicyExcerpt(PolicyExcerpt excerpt) {
+        adoptPolicy(policy.applyExcerpt(
+                excerpt, listReplicas().stream().map(ReplicaStatus::getModel).toList()));
+    }
+
+    private void adoptPolicy(PolicySnapshot next) {
+        boolean newer = next.getRevision() != policy.getRevision();
+        policy = next;
+        if (newer) {
             residency.applyPolicy(policy);
             publishChanges();
             leader.onPolicyApplied();
@@ -120,6 +131,9 @@ public final class WorkerCore<P> {
     public void applyAssignment(Assignment assignment) {
         if (assignment.getTerm() > assignmentTerm
                 || (assignment.getTerm() == assignmentTerm && assignment.getSequence() > assignmentSequence)) {
+            if (assignment.hasPolicyExcerpt()) {
+                applyPolicyExcerpt(assignment.getPolicyExcerpt());
+            }
             assignmentTerm = assignment.getTerm();
             assignmentSequence = assignment.getSequence();
             residency.applyAssignment(assignment, policy);
@@ -160,10 +174,7 @@ public final class WorkerCore<P> {
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setSlotCount(spec.getSlotCount())
-                // Gateways do not route by class, so a surge that reclassifies every replica sends them nothing.
-                .addAllReplicas(residency.listReplicas(true).stream()
-                        .map(replica -> replica.toBuilder().clearReplicaClass().build())
-                        .toList())
+                .addAllReplicas(residency.listReplicas(true))
                 .build());
     }
 

@@ -85,7 +85,6 @@ public final class Router<P> {
 
     /** After this returns, no result comes from a digest that {@code policy} does not approve. */
     public void applyPolicy(PolicySnapshot policy) {
-        relay.onPolicyReplaced(context.policy);
         context.policy = policy;
         List<String> gatewayIds = policy.getPolicy().getGatewaysList().stream()
                 .map(GatewayMember::getId)

@@ -7,10 +7,12 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.IdleToken;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.Started;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
@@ -35,7 +37,7 @@ public final class DispatchEndpoint<P> {
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
-    private final Consumer<PolicyUpdate> policyRelay;
+    private final Consumer<PolicyExcerpt> policyRelay;
     private final List<Session> sessions = new ArrayList<>();
     private final Queue<Session> idleSubscribers = new ArrayDeque<>(0);
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
@@ -45,13 +47,13 @@ public final class DispatchEndpoint<P> {
     private long totalQueueNanos;
     private Scheduler.@Nullable Timer idleTimer;
 
-    /** {@code policyRelay} receives the policy updates that gateways relay. */
+    /** {@code policyRelay} receives the policy excerpts that gateways relay. */
     public DispatchEndpoint(
             Scheduler scheduler,
             SlotScheduler<P> slots,
             Payloads<P> payloads,
             Supplier<PolicySnapshot> policy,
-            Consumer<PolicyUpdate> policyRelay) {
+            Consumer<PolicyExcerpt> policyRelay) {
         this.scheduler = scheduler;
         this.slots = slots;
         this.payloads = payloads;
@@ -91,12 +93,30 @@ public final class DispatchEndpoint<P> {
         return sessions.size();
     }
 
-    /** Sends {@code next} to every gateway, unless it equals the previous table. */
+    /** Sends {@code next} to every gateway, unless they would route by it exactly as by the previous table. */
     public void publishTable(ReplicaTable next) {
-        if (!next.equals(table)) {
-            table = next;
+        boolean changed = !selectRoutingFields(next).equals(selectRoutingFields(table));
+        table = next;
+        if (changed) {
             sessions.forEach(Session::sendTable);
         }
+    }
+
+    /** A gateway reads a replica's measurements only when it first sees it, and treats all phases of a load alike. */
+    private static ReplicaTable selectRoutingFields(ReplicaTable source) {
+        ReplicaTable.Builder selected = source.toBuilder().clearReplicas();
+        for (ReplicaStatus replica : source.getReplicasList()) {
+            if (replica.getState() != ReplicaState.DRAINING) {
+                selected.addReplicas(replica.toBuilder()
+                        .clearReplicaClass()
+                        .clearServiceNanos()
+                        .setState(
+                                replica.getState() == ReplicaState.LOADING
+                                        ? ReplicaState.FETCHING
+                                        : replica.getState()));
+            }
+        }
+        return selected.build();
     }
 
     /** Starts a session on a new link, and sends the replica table. */
@@ -146,7 +166,7 @@ public final class DispatchEndpoint<P> {
                 }
                 case PROBE -> onProbe(message.getProbe());
                 case IDLE_SUBSCRIPTION -> subscribeToIdleTokens();
-                case POLICY_UPDATE -> policyRelay.accept(message.getPolicyUpdate());
+                case POLICY_EXCERPT -> policyRelay.accept(message.getPolicyExcerpt());
                 default -> {}
             }
         }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.residency;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Cancel;
@@ -12,7 +13,6 @@ import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
@@ -105,12 +105,15 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     }
 
     private void relayPolicy() {
+        Set<String> names = new HashSet<>(models.keySet());
+        core.listReplicas().forEach(replica -> names.add(replica.getModel()));
+        PolicySnapshot policy = new PolicySnapshot(Policy.newBuilder()
+                .setRevision(++sequence)
+                .addAllModels(models.values())
+                .build());
         session.onMessage(
                 GatewayMessage.newBuilder()
-                        .setPolicyUpdate(PolicyUpdate.newBuilder()
-                                .setPolicy(Policy.newBuilder()
-                                        .setRevision(++sequence)
-                                        .addAllModels(models.values())))
+                        .setPolicyExcerpt(policy.createExcerpt(names))
                         .build(),
                 null);
     }

@@ -154,7 +154,8 @@ class TerminalReplyTest {
         current.publishTable();
         pool.clock.advanceBy(5 * SECOND);
 
-        assertThat(requireNonNull(lagging.stalePolicy).getPolicy()).isEqualTo(pool.policy.getPolicy());
+        assertThat(requireNonNull(lagging.stalePolicy).getRevision()).isEqualTo(pool.policy.getRevision());
+        assertThat(lagging.stalePolicy.findModel("model")).isEqualTo(pool.policy.findModel("model"));
         assertThat(lagging.relayedPolicies).hasSize(1);
         assertThat(current.relayedPolicies).isEmpty();
     }

@@ -20,7 +20,9 @@ import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -36,6 +38,10 @@ final class VirtualPool {
     final SplittableRandom random;
     final List<Gateway> gateways = new ArrayList<>();
     final List<Worker> workers = new ArrayList<>();
+
+    /** Messages on all links, in both directions, by the name of their body. */
+    final Map<String, Long> messageCounts = new HashMap<>();
+
     LongSupplier oneWayNanos = () -> 150_000;
     PolicySnapshot policy = PolicySnapshot.NONE;
 
@@ -254,8 +260,8 @@ final class VirtualPool {
         Worker(String id, int slotCount) {
             slots = new SlotScheduler<>(clock, slotCount);
             endpoint = new DispatchEndpoint<>(
-                    clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, update -> {
-                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyUpdate(update);
+                    clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, excerpt -> {
+                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyExcerpt(excerpt, List.of());
                         publishTable();
                     });
             table = ReplicaTable.newBuilder()
@@ -359,19 +365,27 @@ final class VirtualPool {
         private final Worker worker;
         private final DispatchEndpoint<Request>.Session session;
         boolean closed;
+        int dispatchCount;
 
         Link(Gateway gateway, Worker worker) {
             this.worker = worker;
             WorkerConnection<Request> opened = gateway.router.connectWorker(worker.table.getWorkerId(), this);
             connection = opened;
             Request empty = new Request("", "", 0);
-            session = worker.endpoint.openSession((message, payload) -> worker.runTask(
-                    () -> toGateway.send(() -> opened.onMessage(message, payload != null ? payload : empty))));
+            session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
+                countMessage(message.getBodyCase());
+                opened.onMessage(message, payload != null ? payload : empty);
+            })));
+        }
+
+        private void countMessage(Enum<?> body) {
+            messageCounts.merge(body.name(), 1L, Long::sum);
         }
 
         @Override
         public void send(GatewayMessage message) {
-            if (message.hasPolicyUpdate()) {
+            countMessage(message.getBodyCase());
+            if (message.hasPolicyExcerpt()) {
                 worker.relayedPolicies.add(message);
             }
             toWorker.send(() -> worker.runTask(() -> session.onMessage(message, null)));
@@ -379,6 +393,8 @@ final class VirtualPool {
 
         @Override
         public void send(GatewayMessage message, Request payload) {
+            countMessage(message.getBodyCase());
+            dispatchCount++;
             toWorker.send(() -> worker.runTask(() -> session.onMessage(message, payload)));
         }
 

@@ -1,0 +1,47 @@
+package com.dinvale.modelpool.core.policy;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the policy excerpts for one session of one worker. Each names every model that the worker can have when it
+ * arrives: those of the last report, and those of the assignments that the report does not reflect.
+ */
+public final class ExcerptFeed {
+    private final Set<String> modelNames = new LinkedHashSet<>();
+    private Assignment lastAssignment = Assignment.getDefaultInstance();
+    private long sentRevision;
+    private boolean reported;
+
+    public void recordReport(WorkerReport report) {
+        reported = true;
+        if (report.getAssignmentTerm() == lastAssignment.getTerm()
+                && report.getAssignmentSequence() >= lastAssignment.getSequence()) {
+            modelNames.clear();
+        }
+        report.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
+    }
+
+    /** Returns the excerpt to send; null if the worker has {@code policy}, it is on its way, or no report has arrived. */
+    public @Nullable PolicyExcerpt takeExcerpt(PolicySnapshot policy, long workerRevision) {
+        if (!reported || Math.max(sentRevision, workerRevision) >= policy.getRevision()) {
+            return null;
+        }
+        sentRevision = policy.getRevision();
+        return policy.createExcerpt(modelNames);
+    }
+
+    /** Returns {@code assignment} with the excerpt that the worker needs to carry it out. */
+    public Assignment attachExcerpt(Assignment assignment, PolicySnapshot policy) {
+        lastAssignment = assignment;
+        assignment.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
+        return assignment.toBuilder()
+                .setPolicyExcerpt(policy.createExcerpt(modelNames))
+                .build();
+    }
+}

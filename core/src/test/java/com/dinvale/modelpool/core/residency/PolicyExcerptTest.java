@@ -1,0 +1,134 @@
+package com.dinvale.modelpool.core.residency;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.core.policy.ExcerptFeed;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A worker that gets only excerpts of the policy, and what it tells the gateways. */
+class PolicyExcerptTest {
+    private final FakeWorker worker = new FakeWorker(2, 3, 3);
+    private final ExcerptFeed feed = new ExcerptFeed();
+    private long sequence;
+
+    @Test
+    void feedSendsEachRevisionOnceAndOnlyAfterAReport() {
+        PolicySnapshot policy = createPolicy("cluster", 1, "first", "second");
+        assertThat(feed.takeExcerpt(policy, 0)).isNull();
+
+        feed.recordReport(worker.report);
+
+        assertThat(requireNonNull(feed.takeExcerpt(policy, 0)).getPolicy().getModelsList())
+                .isEmpty();
+        assertThat(feed.takeExcerpt(policy, 0)).isNull();
+    }
+
+    @Test
+    void assignmentsBringTheirModelsWithinOneRevision() {
+        PolicySnapshot policy = createPolicy("cluster", 1, "first", "second", "third");
+
+        assignModel("first", policy);
+        assignModel("second", policy);
+
+        assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("OK");
+        assertThat(worker.getOutcome(runAttempt("second"))).isEqualTo("OK");
+        assertThat(worker.core.getPolicy().findModel("third")).isNull();
+    }
+
+    @Test
+    void revocationReachesAReplicaThatTheLastReportDoesNotList() {
+        assignModel("first", createPolicy("cluster", 1, "first"));
+        feed.recordReport(WorkerReport.getDefaultInstance());
+
+        worker.core.applyPolicyExcerpt(requireNonNull(feed.takeExcerpt(createPolicy("cluster", 2), 1)));
+
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(2);
+        assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("NOT_APPROVED");
+        assertThat(worker.listReplicas()).isEmpty();
+    }
+
+    @Test
+    void feedForgetsAModelThatTheWorkerHasUnloaded() {
+        assignModel("first", createPolicy("cluster", 1, "first"));
+        worker.core.drainReplicas();
+        worker.clock.advanceBy(FakeWorker.LOAD_NANOS);
+
+        feed.recordReport(worker.report);
+
+        assertThat(requireNonNull(feed.takeExcerpt(createPolicy("cluster", 2, "first"), 1))
+                        .getPolicy()
+                        .getModelsList())
+                .isEmpty();
+    }
+
+    @Test
+    void incompleteOlderAndForeignExcerptsAreIgnored() {
+        assignModel("first", createPolicy("cluster", 5, "first"));
+
+        worker.core.applyPolicyExcerpt(
+                createPolicy("cluster", 6, "first", "second").createExcerpt(List.of("second")));
+        worker.core.applyPolicyExcerpt(createPolicy("cluster", 4).createExcerpt(List.of("first")));
+        worker.core.applyPolicyExcerpt(createPolicy("other", 7).createExcerpt(List.of("first")));
+
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(5);
+        assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("OK");
+    }
+
+    @Test
+    void replacingAReplicaSendsAGatewayTwoTables() {
+        worker.approveModel("second");
+        worker.loadModel("first", 0, 0);
+        worker.messages.clear();
+
+        worker.applyAssignment(
+                List.of(FakeWorker.createEviction("first", Eviction.Cause.DISPLACED)),
+                FakeWorker.createDesired("second", ReplicaClass.ELASTIC, 0, 0));
+        worker.clock.advanceBy(2 * FakeWorker.LOAD_NANOS);
+
+        assertThat(worker.messages)
+                .filteredOn(WorkerMessage::hasReplicaTable)
+                .extracting(message -> message.getReplicaTable().getReplicasList().stream()
+                        .map(replica -> replica.getModel() + " " + replica.getState())
+                        .toList())
+                .containsExactly(List.of("first DRAINING", "second FETCHING"), List.of("second READY"));
+    }
+
+    private void assignModel(String name, PolicySnapshot policy) {
+        worker.core.applyAssignment(feed.attachExcerpt(
+                Assignment.newBuilder()
+                        .setTerm(1)
+                        .setSequence(++sequence)
+                        .addReplicas(FakeWorker.createDesired(name, ReplicaClass.ELASTIC, 0, 0))
+                        .build(),
+                policy));
+        worker.clock.advanceBy(FakeWorker.LOAD_NANOS);
+    }
+
+    private long runAttempt(String model) {
+        long attemptId = worker.sendDispatch(model);
+        worker.clock.advanceBy(FakeWorker.SERVICE_NANOS);
+        return attemptId;
+    }
+
+    private static PolicySnapshot createPolicy(String clusterId, long revision, String... modelNames) {
+        Policy.Builder policy = Policy.newBuilder().setClusterId(clusterId).setRevision(revision);
+        for (String name : modelNames) {
+            policy.addModels(ModelPolicy.newBuilder()
+                    .setName(name)
+                    .setMemoryBytes(FakeWorker.MODEL_BYTES)
+                    .addApproved(ApprovedArtifact.newBuilder().setDigest(FakeWorker.DIGEST)));
+        }
+        return new PolicySnapshot(policy.build());
+    }
+}
