@@ -58,7 +58,7 @@ final class BacklogStrategy<P> implements DispatchStrategy<P> {
             }
         }
         // Under light load any idle replica will do, and taking turns keeps all of them warm for a surge.
-        boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < replicas.size();
+        boolean lightLoad = (long) route.inFlightCount * route.context.gatewayCount * 2 < route.getRoutableCount();
         Target<P> best = selectFirst(lightLoad ? idleReplicas : idleReplicas.reversed(), call, nowNanos);
         if (best != null && best.isIdle()) {
             return best;

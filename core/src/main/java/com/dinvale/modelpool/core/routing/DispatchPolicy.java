@@ -30,9 +30,15 @@ public enum DispatchPolicy {
 
     <P> DispatchStrategy<P> createStrategy(ModelRoute<P> route) {
         return switch (this) {
-            case START_OR_REFUSE -> route.isCritical() ? new HomeSubsetStrategy<>(route) : new BacklogStrategy<>(route);
-            case IDLE_TOKENS -> route.isCritical() ? new IdleTokenStrategy<>(route) : new BacklogStrategy<>(route);
+            case START_OR_REFUSE -> route.isCritical() ? new HomeSubsetStrategy<>(route) : createBacklogStrategy(route);
+            case IDLE_TOKENS -> route.isCritical() ? new IdleTokenStrategy<>(route) : createBacklogStrategy(route);
             case LEAST_IN_FLIGHT -> new LeastInFlightStrategy<>(route);
         };
+    }
+
+    private static <P> DispatchStrategy<P> createBacklogStrategy(ModelRoute<P> route) {
+        return route.context.gatewayCount > SubsetStrategy.MIN_WIDTH
+                ? new SubsetStrategy<>(route)
+                : new BacklogStrategy<>(route);
     }
 }

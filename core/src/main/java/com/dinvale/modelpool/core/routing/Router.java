@@ -117,6 +117,7 @@ public final class Router<P> {
     public WorkerConnection<P> connectWorker(String workerId, WorkerChannel<P> channel) {
         WorkerConnection<P> worker = new WorkerConnection<>(this, context, workerId, channel);
         workers.add(worker);
+        context.workerCount = workers.size();
         return worker;
     }
 
@@ -183,6 +184,7 @@ public final class Router<P> {
 
     void onWorkerClosed(WorkerConnection<P> worker) {
         workers.remove(worker);
+        context.workerCount = workers.size();
         relay.removeWorker(worker);
     }
 }

@@ -20,6 +20,7 @@ final class RoutingContext<P> {
     PolicySnapshot policy = PolicySnapshot.NONE;
     int gatewayCount = 1;
     int gatewayIndex;
+    int workerCount;
     int activeCallCount;
     long inputBytes;
     /** The shortest load of any replica seen so far; 0 before the first. */

@@ -25,6 +25,9 @@ public final class WorkerConnection<P> {
 
     static final long IDLE_PROBE_INTERVAL_NANOS = 4 * SECOND;
 
+    /** With many workers the interval grows, so that a gateway probes at most this many idle links per second. */
+    private static final int MAX_IDLE_PROBE_RATE = 100;
+
     /** The clock offset may fall by 1% of the elapsed time, which covers any drift. */
     private static final int DRIFT_DIVISOR = 100;
 
@@ -257,18 +260,18 @@ public final class WorkerConnection<P> {
 
     private Scheduler.Timer scheduleIdleCheck() {
         long sinceNanos = context.scheduler.getNanos();
-        return context.scheduler.schedule(
-                IDLE_PROBE_INTERVAL_NANOS / 2 + context.random.nextLong(IDLE_PROBE_INTERVAL_NANOS), () -> {
-                    if (isSilentSince(sinceNanos)) {
-                        startLivenessCheck();
-                    } else {
-                        livenessTimer = scheduleIdleCheck();
-                    }
-                });
+        long intervalNanos = Math.max(IDLE_PROBE_INTERVAL_NANOS, context.workerCount * SECOND / MAX_IDLE_PROBE_RATE);
+        return context.scheduler.schedule(intervalNanos / 2 + context.random.nextLong(intervalNanos), () -> {
+            if (isSilentSince(sinceNanos)) {
+                startLivenessCheck();
+            } else {
+                livenessTimer = scheduleIdleCheck();
+            }
+        });
     }
 
-    /** Also refreshes the clock offset of an idle link. */
-    private void startLivenessCheck() {
+    /** Closes the link unless the worker answers a probe. Also refreshes the clock offset of an idle link. */
+    public void startLivenessCheck() {
         if (awaitingLiveness || closed) {
             return;
         }

@@ -170,12 +170,7 @@ public final class DispatchComparison {
         workload.roundTripMillis = roundTripMillis;
         current.change.accept(workload);
         Run run = runWorkload(workload, dispatch, seed);
-        long[] bulkNanos = run.bulk
-                .selectRequests(FAULT_SECOND + 2, END_SECOND)
-                .filter(VirtualPool.Request::hasResult)
-                .mapToLong(request -> request.latencyNanos)
-                .sorted()
-                .toArray();
+        long[] bulkNanos = run.bulk.listResultNanos(FAULT_SECOND + 2, END_SECOND);
         return "| %s | %.1f | %s | %.1f / %.1f / %.1f | %.3f%% | %.2f | %.3f | %.1f%% | %d | %.2f%% |"
                 .formatted(
                         current.name,

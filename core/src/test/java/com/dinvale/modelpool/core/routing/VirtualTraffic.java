@@ -55,6 +55,15 @@ final class VirtualTraffic {
         return sorted[Math.max(0, (int) Math.ceil(quantile * sorted.length) - 1)];
     }
 
+    /** Returns the latencies of the results, in ascending order. */
+    long[] listResultNanos(double fromSecond, double toSecond) {
+        return selectRequests(fromSecond, toSecond)
+                .filter(VirtualPool.Request::hasResult)
+                .mapToLong(request -> request.latencyNanos)
+                .sorted()
+                .toArray();
+    }
+
     double getSuccessRatio(double fromSecond, double toSecond) {
         return selectRequests(fromSecond, toSecond)
                 .mapToDouble(request -> request.hasResult() ? 1 : 0)

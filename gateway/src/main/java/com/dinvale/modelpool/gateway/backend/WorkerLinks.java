@@ -27,6 +27,9 @@ final class WorkerLinks implements AutoCloseable {
     private static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
     private static final long FIRST_DIAL_TIMEOUT_NANOS = 1_000_000_000;
 
+    /** With a tenth of the workers down, a gateway dials about 100 times per second, however many there are. */
+    private static final long BACKOFF_NANOS_PER_WORKER = 1_250_000;
+
     private final Transport transport;
     private final Scheduler scheduler;
     private final Router<ByteBuf> router;
@@ -64,8 +67,13 @@ final class WorkerLinks implements AutoCloseable {
         }
         for (WorkerAddress worker : changes.getAddedList()) {
             WorkerLink known = linksById.get(worker.getWorkerId());
-            if (known != null && known.address.equals(worker.getLinkAddress())) {
+            // The worker has just reached the leader, so a link that is not open starts again without its backoff.
+            if (known != null && known.connection != null && known.address.equals(worker.getLinkAddress())) {
                 known.listed = true;
+                if (known.incarnation != worker.getIncarnation()) {
+                    known.incarnation = worker.getIncarnation();
+                    known.connection.startLivenessCheck();
+                }
             } else {
                 if (known != null) {
                     known.dialer.close();
@@ -73,6 +81,10 @@ final class WorkerLinks implements AutoCloseable {
                 linksById.put(worker.getWorkerId(), new WorkerLink(worker));
             }
         }
+    }
+
+    private long getMaxBackoffNanos() {
+        return Math.max(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, linksById.size() * BACKOFF_NANOS_PER_WORKER);
     }
 
     @Override
@@ -86,12 +98,15 @@ final class WorkerLinks implements AutoCloseable {
         private final String address;
         private final PersistentLink<GatewayMessage, WorkerMessage> dialer;
         private @Nullable WorkerConnection<ByteBuf> connection;
+        private long incarnation;
         private boolean listed = true;
 
         WorkerLink(WorkerAddress worker) {
             workerId = worker.getWorkerId();
             address = worker.getLinkAddress();
-            dialer = new PersistentLink<>(transport, PROTOCOL, Address.parseAddress(address), this);
+            incarnation = worker.getIncarnation();
+            dialer = new PersistentLink<>(
+                    transport, PROTOCOL, Address.parseAddress(address), this, WorkerLinks.this::getMaxBackoffNanos);
         }
 
         /** An open link stays: a worker that only the leader has lost still serves, and needs the policy relayed. */

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +13,31 @@ import org.jspecify.annotations.Nullable;
  * onOpened} and {@code onClosed} calls. Confined to the transport's event loop.
  */
 public final class PersistentLink<C extends MessageLite, S extends MessageLite> implements AutoCloseable {
+    public static final long DEFAULT_MAX_BACKOFF_NANOS = 500_000_000;
+
     private static final long MIN_BACKOFF_NANOS = 25_000_000;
-    private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
     private final Transport transport;
     private final LinkProtocol<C, S> protocol;
     private final Address address;
     private final LinkListener<S, C> listener;
+    private final LongSupplier maxBackoffNanos;
     private @Nullable Link<C> link;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private boolean closed;
 
     public PersistentLink(
             Transport transport, LinkProtocol<C, S> protocol, Address address, LinkListener<S, C> listener) {
+        this(transport, protocol, address, listener, () -> DEFAULT_MAX_BACKOFF_NANOS);
+    }
+
+    public PersistentLink(
+            Transport transport,
+            LinkProtocol<C, S> protocol,
+            Address address,
+            LinkListener<S, C> listener,
+            LongSupplier maxBackoffNanos) {
+        this.maxBackoffNanos = maxBackoffNanos;
         this.transport = transport;
         this.protocol = protocol;
         this.address = address;
@@ -71,7 +84,7 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
                     .schedule(
                             ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos),
                             PersistentLink.this::dialPeer);
-            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+            backoffNanos = Math.min(2 * backoffNanos, maxBackoffNanos.getAsLong());
             if (link != null) {
                 link = null;
                 listener.onClosed(cause);

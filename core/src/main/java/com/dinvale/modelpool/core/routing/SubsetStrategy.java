@@ -1,0 +1,148 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.RoutingContext.SECOND;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a {@link BacklogStrategy} only a subset of a model's replicas. A gateway learns a worker's backlog from its own
+ * replies, so with many gateways on every worker, all of them would route on stale reports (journal/gateway-subsets.md).
+ *
+ * <p>A hash ranks the gateways for each worker. A gateway uses the workers for which its rank is below its width, which
+ * follows its demand. Every subset is a random sample of the pool, so busy gateways overlap only by chance.
+ */
+final class SubsetStrategy<P> implements DispatchStrategy<P> {
+    /** The gateways that use each worker under even load. */
+    static final int MIN_WIDTH = 4;
+
+    /** The expected size of the smallest subset; a model with no more replicas is not divided. */
+    private static final int MIN_REPLICA_COUNT = 32;
+
+    /** Slots in the subset for each request that this gateway has in flight or waiting. */
+    private static final int SLOTS_PER_REQUEST = 2;
+
+    /** A subset grows at once, and shrinks one or two of these after the demand. */
+    private static final long DEMAND_WINDOW_NANOS = 2 * SECOND;
+
+    private final ModelRoute<P> route;
+    private final BacklogStrategy<P> delegate;
+    private final int gatewayCount;
+    private final int gatewayIndex;
+    private final Map<Replica<P>, Integer> ranksByReplica = new HashMap<>();
+
+    /** A model's few replicas with a reserved share must stay reachable among its many others. */
+    private final Group reservedGroup = new Group();
+
+    private final Group unreservedGroup = new Group();
+    private int slotCount;
+    private int peakDemand;
+    private int previousPeakDemand;
+    private long windowStartNanos;
+
+    SubsetStrategy(ModelRoute<P> route) {
+        this.route = route;
+        delegate = new BacklogStrategy<>(route);
+        gatewayCount = route.context.gatewayCount;
+        gatewayIndex = route.context.gatewayIndex;
+        windowStartNanos = route.context.scheduler.getNanos();
+    }
+
+    @Override
+    public void addReplica(Replica<P> replica) {
+        int rank = computeRank(replica.worker.workerId);
+        ranksByReplica.put(replica, rank);
+        slotCount += replica.getSlotCount();
+        Group group = getGroup(replica);
+        group.replicasByRank.computeIfAbsent(rank, _ -> new LinkedHashSet<>()).add(replica);
+        group.replicaCount++;
+        if (rank < group.width) {
+            delegate.addReplica(replica);
+        }
+    }
+
+    @Override
+    public void removeReplica(Replica<P> replica) {
+        Integer rank = ranksByReplica.remove(replica);
+        if (rank != null) {
+            slotCount -= replica.getSlotCount();
+            getGroup(replica).getReplicas(rank).remove(replica);
+            getGroup(replica).replicaCount--;
+            delegate.removeReplica(replica);
+        }
+    }
+
+    /** Every gateway derives the same sequence from {@code workerId}, so their ranks are a permutation. */
+    private int computeRank(String workerId) {
+        long[] hashes =
+                new SplittableRandom(workerId.hashCode()).longs(gatewayCount).toArray();
+        int rank = 0;
+        for (long hash : hashes) {
+            rank += hash < hashes[gatewayIndex] ? 1 : 0;
+        }
+        return rank;
+    }
+
+    private Group getGroup(Replica<P> replica) {
+        return replica.reserved ? reservedGroup : unreservedGroup;
+    }
+
+    @Override
+    public @Nullable Target<P> selectTarget(Call<P> call, long nowNanos) {
+        if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
+            previousPeakDemand = nowNanos - windowStartNanos < 2 * DEMAND_WINDOW_NANOS ? peakDemand : 0;
+            peakDemand = 0;
+            windowStartNanos = nowNanos;
+        }
+        peakDemand = Math.max(peakDemand, route.inFlightCount + route.getWaitingCount());
+        int demandWidth = Math.ceilDiv(
+                SLOTS_PER_REQUEST * Math.max(peakDemand, previousPeakDemand) * gatewayCount, Math.max(1, slotCount));
+        reservedGroup.adjustWidth(demandWidth);
+        unreservedGroup.adjustWidth(demandWidth);
+        return delegate.selectTarget(call, nowNanos);
+    }
+
+    @Override
+    public Target<P> evaluateReplica(Replica<P> replica, long nowNanos) {
+        return delegate.evaluateReplica(replica, nowNanos);
+    }
+
+    /** A request that names a digest may go to a replica outside the subset. */
+    @Override
+    public void onAttemptSent(Attempt<P> attempt) {
+        if (ranksByReplica.getOrDefault(attempt.replica, gatewayCount) < getGroup(attempt.replica).width) {
+            delegate.onAttemptSent(attempt);
+        }
+    }
+
+    @Override
+    public void onAttemptEnded(Attempt<P> attempt) {
+        delegate.onAttemptEnded(attempt);
+    }
+
+    /** Replicas of which the delegate has those whose rank is below {@code width}. */
+    private final class Group {
+        final Map<Integer, Set<Replica<P>>> replicasByRank = new HashMap<>();
+        int replicaCount;
+        int width;
+
+        Set<Replica<P>> getReplicas(int rank) {
+            return replicasByRank.getOrDefault(rank, Set.of());
+        }
+
+        void adjustWidth(int demandWidth) {
+            int sampleWidth = Math.ceilDiv(MIN_REPLICA_COUNT * gatewayCount, Math.max(1, replicaCount));
+            int nextWidth = Math.clamp(Math.max(demandWidth, sampleWidth), MIN_WIDTH, gatewayCount);
+            while (width < nextWidth) {
+                getReplicas(width++).forEach(delegate::addReplica);
+            }
+            while (width > nextWidth) {
+                getReplicas(--width).forEach(delegate::removeReplica);
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pools with more gateways than should share a worker. */
+class SubsetTest {
+    private static final int GATEWAY_COUNT = 20;
+    private static final int WORKER_COUNT = 300;
+
+    /** Two slots on each worker, and 100 ms for each request. */
+    private static final double CAPACITY = WORKER_COUNT * 20;
+
+    private final VirtualPool pool = new VirtualPool(GATEWAY_COUNT, DispatchPolicy.DEFAULT, true, 1);
+
+    @Test
+    void evenOverloadFillsThePoolFromSubsets() {
+        VirtualTraffic traffic = runTraffic(1.05 * CAPACITY, GATEWAY_COUNT);
+
+        assertThat(traffic.getGoodput(2, 4)).isGreaterThan(0.98 * CAPACITY);
+        assertThat(countUsedWorkers(0)).isLessThan(WORKER_COUNT / 2);
+        assertThat(pool.countAttempts("bulk", AttemptEvent.REFUSED)).isLessThan(traffic.requests.size() / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void fewBusyGatewaysUseTheWholePool(int busyCount) {
+        assertThat(runTraffic(1.05 * CAPACITY, busyCount).getGoodput(2, 4)).isGreaterThan(0.97 * CAPACITY);
+    }
+
+    @Test
+    void subsetShrinksAfterTheDemand() {
+        VirtualTraffic traffic = runTraffic(0.8 * CAPACITY, 1);
+        traffic.rate = CAPACITY / GATEWAY_COUNT / 2;
+        pool.clock.advanceBy(5 * SECOND);
+        pool.workers.forEach(worker -> worker.links.getFirst().dispatchCount = 0);
+
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(countUsedWorkers(0)).isBetween(32L, WORKER_COUNT / 3L);
+        assertThat(traffic.getSuccessRatio(0, 13)).isEqualTo(1);
+    }
+
+    @Test
+    void everyGatewayReachesAModelWithOneReplica() {
+        pool.addModel("rare", Priority.STANDARD, 1000);
+        pool.addWorker(1).addReplica("rare", 0, 0, () -> MILLISECOND);
+        pool.clock.advanceBy(SECOND);
+
+        var requests = IntStream.range(0, GATEWAY_COUNT)
+                .mapToObj(index -> pool.sendRequest(index, "rare"))
+                .toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests).allMatch(VirtualPool.Request::hasResult);
+    }
+
+    @Test
+    void idleProbeRateDoesNotGrowWithThePool() {
+        VirtualPool large = new VirtualPool(1, DispatchPolicy.DEFAULT, true, 1);
+        IntStream.range(0, 4000).forEach(_ -> large.addWorker(1));
+        large.clock.advanceBy(60 * SECOND);
+        large.messageCounts.clear();
+
+        large.clock.advanceBy(120 * SECOND);
+
+        assertThat(large.messageCounts.get("PROBE")).isBetween(4000L, 120 * 105L);
+    }
+
+    /** Runs for 4 s, at the first {@code busyCount} gateways. */
+    private VirtualTraffic runTraffic(double rate, int busyCount) {
+        pool.addModel("bulk", Priority.BULK, 2000);
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            pool.addWorker(2).addReplica("bulk", 0, 0, () -> 100 * MILLISECOND);
+        }
+        VirtualTraffic traffic = new VirtualTraffic(
+                pool, "bulk", rate, 1, IntStream.range(0, busyCount).toArray());
+        pool.clock.advanceBy(4 * SECOND);
+        return traffic;
+    }
+
+    private long countUsedWorkers(int gatewayIndex) {
+        return pool.workers.stream()
+                .filter(worker -> worker.links.get(gatewayIndex).dispatchCount > 0)
+                .count();
+    }
+}
