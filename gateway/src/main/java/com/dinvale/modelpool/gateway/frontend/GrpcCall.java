@@ -69,8 +69,7 @@ final class GrpcCall extends FrontendCall implements GrpcStream {
 
     @Override
     void writeResult(ByteBuf reply) {
-        grpc.writeMessage(stream, reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES));
-        grpc.writeSuccess(stream);
+        grpc.writeResult(stream, reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES));
     }
 
     @Override

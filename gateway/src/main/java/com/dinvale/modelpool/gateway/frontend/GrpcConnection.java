@@ -50,12 +50,16 @@ final class GrpcConnection extends Http2ConnectionHandler {
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
 
+    /** Trailers with this much text fit one frame, although percent-encoding takes up to nine bytes for a character. */
+    private static final int MAX_BATCHED_TEXT_LENGTH = GrpcReplyBatch.MAX_FRAME_BYTES / 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(GrpcConnection.class);
 
     private final FrontendState state;
     private final ClientConnection client;
     private final GrpcHeaders grpcHeaders;
     private final Http2Connection.PropertyKey callKey;
+    private final GrpcReplyBatch replyBatch;
     private final Runnable flushTask = this::flushWrites;
     private @Nullable ChannelHandlerContext context;
     private boolean flushScheduled;
@@ -67,7 +71,8 @@ final class GrpcConnection extends Http2ConnectionHandler {
     private @Nullable Http2Stream endingStream;
 
     static void install(FrontendState state, GrpcHeaders grpcHeaders, Channel channel) {
-        channel.pipeline().addLast(new Builder(state, grpcHeaders, channel).build());
+        GrpcConnection connection = new Builder(state, grpcHeaders, channel).build();
+        channel.pipeline().addLast(connection.replyBatch, connection);
         state.grpcConnectionCount++;
         channel.closeFuture().addListener(closed -> state.grpcConnectionCount--);
     }
@@ -80,6 +85,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
         client = new ClientConnection(state, builder.channel, this::checkTimeouts, this::sendGoAway);
         lastActiveNanos = state.loop.getNanos();
         callKey = connection().newKey();
+        replyBatch = new GrpcReplyBatch(this);
         FrameListener listener = new FrameListener();
         connection().addListener(listener);
         decoder.frameListener(listener);
@@ -180,6 +186,14 @@ final class GrpcConnection extends Http2ConnectionHandler {
         scheduleFlush();
     }
 
+    /** Writes the only message of a call, as {@link #writeMessage} does, and the trailers. */
+    void writeResult(Http2Stream stream, ByteBuf message) {
+        if (!tryBatchReply(stream, message, GrpcHeaders.SUCCESS)) {
+            writeMessage(stream, message);
+            writeSuccess(stream);
+        }
+    }
+
     void writeSuccess(Http2Stream stream) {
         if (!stream.isHeadersSent()) {
             writeMessage(stream, Unpooled.EMPTY_BUFFER);
@@ -188,12 +202,34 @@ final class GrpcConnection extends Http2ConnectionHandler {
     }
 
     void writeFailure(Http2Stream stream, Failure failure) {
-        writeEnd(stream, grpcHeaders.createFailure(failure, stream.isHeadersSent()));
+        Http2Headers trailers = grpcHeaders.createFailure(failure, stream.isHeadersSent());
+        if (failure.message().length() + failure.fallback().length() > MAX_BATCHED_TEXT_LENGTH
+                || !tryBatchReply(stream, Unpooled.EMPTY_BUFFER, trailers)) {
+            writeEnd(stream, trailers);
+        }
+    }
+
+    /** Takes ownership of {@code message} if it returns true. */
+    private boolean tryBatchReply(Http2Stream stream, ByteBuf message, Http2Headers trailers) {
+        if (isReceiving(stream) || !replyBatch.accepts(stream, message.readableBytes())) {
+            return false;
+        }
+        try {
+            replyBatch.addReply(stream, message, trailers);
+        } catch (Http2Exception e) {
+            onError(getContext(), true, e);
+        }
+        scheduleFlush();
+        return true;
+    }
+
+    private boolean isReceiving(Http2Stream stream) {
+        return stream.state() == Http2Stream.State.OPEN && !Objects.equals(stream, endingStream);
     }
 
     private void writeEnd(Http2Stream stream, Http2Headers trailers) {
         ChannelHandlerContext context = getContext();
-        boolean receiving = stream.state() == Http2Stream.State.OPEN && !Objects.equals(stream, endingStream);
+        boolean receiving = isReceiving(stream);
         var written = encoder().writeHeaders(context, stream.id(), trailers, 0, true, context.newPromise());
         if (receiving) {
             // Tells a client that is still sending to stop.

@@ -218,7 +218,7 @@ final class RestConnection extends HttpRequestDecoder {
         call = started;
         started.startBody(
                 HttpUtil.isTransferEncodingChunked(request)
-                        ? FrontendCall.UNKNOWN_LENGTH
+                        ? RequestBody.UNKNOWN_LENGTH
                         : HttpUtil.getContentLength(request, 0L),
                 compression);
     }

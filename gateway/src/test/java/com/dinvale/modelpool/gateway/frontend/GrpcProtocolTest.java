@@ -66,7 +66,35 @@ class GrpcProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 100, 32_700, 32_768, 65_536, 4 << 20})
+    @CsvSource({"1000000, 65536", "1000, 10000"})
+    void resultsStayWithinTheClientsWindows(int streamWindowBytes, int expectedDataBytes) throws IOException {
+        byte[] element = new byte[10_000];
+        new Random(1).nextBytes(element);
+        try (RawGrpcClient limited = new RawGrpcClient(fixture.frontend.getGrpcPort(), streamWindowBytes, 1)) {
+            int[] streamIds = new int[10];
+            for (int index = 0; index < streamIds.length; index++) {
+                streamIds[index] = limited.sendInference(createRequest("echo", element));
+            }
+            while (limited.receivedDataBytes < expectedDataBytes) {
+                limited.callMethod("ModelInfer", createRequest("QUOTA", TEXT));
+            }
+            limited.callMethod("ModelInfer", createRequest("QUOTA", TEXT));
+            assertThat(limited.receivedDataBytes).isEqualTo(expectedDataBytes);
+
+            limited.incrementWindow(0, 1 << 20);
+            for (int streamId : streamIds) {
+                limited.incrementWindow(streamId, 1 << 20);
+                assertThat(ModelInferResponse.parseFrom(
+                                        limited.readResponse(streamId).getMessage())
+                                .getRawOutputContents(0)
+                                .toByteArray())
+                        .endsWith(element);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 16_000, 16_384, 32_700, 32_768, 65_536, 4 << 20})
     void returnsRawResultWithDigestAndId(int elementBytes) throws IOException {
         byte[] element = new byte[elementBytes];
         new Random(elementBytes).nextBytes(element);

@@ -45,8 +45,14 @@ final class RawGrpcClient implements AutoCloseable {
     private final Set<Integer> endedStreams = new HashSet<>();
     private int nextStreamId = 1;
     boolean goAwayReceived;
+    long receivedDataBytes;
 
     RawGrpcClient(int port) throws IOException {
+        this(port, 1 << 30, 1 << 30);
+    }
+
+    /** The connection's window is {@code windowIncrementBytes} above the protocol's initial 65,535 bytes. */
+    RawGrpcClient(int port, int streamWindowBytes, int windowIncrementBytes) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout((int) FrontendFixture.TIMEOUT.toMillis());
@@ -56,12 +62,19 @@ final class RawGrpcClient implements AutoCloseable {
                 Http2FrameTypes.SETTINGS,
                 0,
                 0,
-                ByteBuffer.allocate(6).putShort((short) 4).putInt(1 << 30).array());
+                ByteBuffer.allocate(6)
+                        .putShort((short) 4)
+                        .putInt(streamWindowBytes)
+                        .array());
+        incrementWindow(0, windowIncrementBytes);
+    }
+
+    void incrementWindow(int streamId, int byteCount) throws IOException {
         writeFrame(
                 Http2FrameTypes.WINDOW_UPDATE,
                 0,
-                0,
-                ByteBuffer.allocate(4).putInt(1 << 30).array());
+                streamId,
+                ByteBuffer.allocate(4).putInt(byteCount).array());
     }
 
     static ModelInferRequest.Builder createRequest(String model, byte[] element) {
@@ -153,6 +166,7 @@ final class RawGrpcClient implements AutoCloseable {
                     frameStreamId, id -> new Response(new HashMap<>(), new ByteArrayOutputStream()));
             if (type == Http2FrameTypes.DATA) {
                 response.data().writeBytes(payload);
+                receivedDataBytes += payload.length;
             } else if (type == Http2FrameTypes.HEADERS) {
                 try {
                     decoder.decodeHeaders(frameStreamId, Unpooled.wrappedBuffer(payload))

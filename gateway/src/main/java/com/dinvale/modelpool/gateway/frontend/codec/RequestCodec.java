@@ -2,8 +2,10 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * on any thread, and throw {@link InvalidInputException} for a request that is wrong. A body starts at index 0.
  */
 public abstract class RequestCodec {
+    /** Usually enough for the parts of a response that are not tensor contents. */
+    private static final int ENVELOPE_BYTES = 400;
+
     String modelName = "";
     String modelVersion = "";
     String requestId = "";
@@ -37,6 +42,42 @@ public abstract class RequestCodec {
     }
 
     abstract void readInputs(ByteBuf body, InputBatch batch);
+
+    /**
+     * Returns a buffer, which the caller must release, with {@code prefixBytes} of room and then the body of the response
+     * for the output {@code batch}.
+     */
+    public final ByteBuf encodeReply(String digest, ByteBuf batch, int prefixBytes, ByteBufAllocator allocator) {
+        int batchBytes = batch.readableBytes();
+        ByteBuf contiguous = batch.nioBufferCount() == 1
+                ? batch.retain()
+                : allocator.directBuffer(batchBytes).writeBytes(batch);
+        ByteBuf reply = Unpooled.EMPTY_BUFFER;
+        try {
+            List<Tensor> outputs = decodeOutputs(contiguous);
+            reply = allocator.directBuffer(
+                    Math.min(prefixBytes + batchBytes + ENVELOPE_BYTES, Limits.MAX_REPLY_BYTES),
+                    Limits.MAX_REPLY_BYTES);
+            encodeResult(digest, outputs, reply.writerIndex(prefixBytes));
+            return reply.retain();
+        } catch (IndexOutOfBoundsException e) {
+            throw new TooLargeException(
+                    "the encoded result exceeds the limit of " + Limits.MAX_REPLY_BYTES
+                            + " bytes; request raw or binary outputs",
+                    e);
+        } finally {
+            contiguous.release();
+            reply.release();
+        }
+    }
+
+    private static List<Tensor> decodeOutputs(ByteBuf batch) {
+        try {
+            return TensorBatch.decodeTensors(batch.nioBuffer());
+        } catch (InvalidInputException e) {
+            throw new IllegalStateException("the model's outputs are malformed: " + e.getMessage(), e);
+        }
+    }
 
     /** Appends the body of the response, with the requested ones of {@code outputs}, to {@code target}. */
     public final void encodeResult(String digest, List<Tensor> outputs, ByteBuf target) {
