@@ -24,6 +24,7 @@ public final class Linux {
     private static final int SCHED_ATTR_BYTES = 48;
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
     private static final int O_CLOEXEC = 0x80000;
     private static final int CPU_MASK_WORDS = 64;
@@ -65,19 +66,20 @@ public final class Linux {
 
     /**
      * Sets a thread's policy ({@code SCHED_IDLE} or the normal one), nice value and time slice. Returns false if it has
-     * exited, or lacks the privilege to raise its priority.
+     * exited, or lacks the privilege to raise its priority. What the thread starts does not inherit a negative {@code nice}.
      *
      * @param sliceNanos 0 is the default. From Linux 6.12, a thread that wakes preempts one with a longer slice.
      */
     public static boolean setScheduling(int threadId, boolean idle, int nice, long sliceNanos) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
-            // The fields size, sched_policy, sched_nice and sched_runtime of struct sched_attr.
+            // The fields size, sched_policy, sched_flags, sched_nice and sched_runtime of struct sched_attr.
             attributes
                     .asByteBuffer()
                     .order(ByteOrder.nativeOrder())
                     .putInt(0, SCHED_ATTR_BYTES)
                     .putInt(4, idle ? SCHED_IDLE : SCHED_OTHER)
+                    .putLong(8, nice < 0 ? SCHED_FLAG_RESET_ON_FORK : 0)
                     .putInt(16, nice)
                     .putLong(24, sliceNanos);
             return callFunction(SYSCALL, SYS_SCHED_SETATTR, threadId, attributes.address()) == 0;

@@ -288,6 +288,15 @@ class ModelProcessTest {
         assertThat(readNice(standard)).isGreaterThan(readNice(critical));
     }
 
+    @Test
+    void raisesAReadyCriticalModelAboveOtherProcessesWherePermitted() throws IOException {
+        assumeTrue(System.getProperty("user.name").equals("root"), "needs CAP_SYS_NICE");
+        worker.loadModel(worker.createModel("critical", HEADER).setPriority(Priority.CRITICAL));
+        Path critical = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
+
+        WorkerFixture.waitUntil("a negative nice value", () -> readNice(critical) < 0);
+    }
+
     private static List<String> listThreadsOnCpu(Path procDirectory, String lowestCpu) {
         return Stream.of(procDirectory.resolve("task").toFile().listFiles())
                 .filter(thread ->
@@ -296,7 +305,12 @@ class ModelProcessTest {
                 .toList();
     }
 
-    private static int readNice(Path procDirectory) throws IOException {
-        return Integer.parseInt(Files.readString(procDirectory.resolve("stat")).split(" ", -1)[18]);
+    private static int readNice(Path procDirectory) {
+        try {
+            return Integer.parseInt(
+                    Files.readString(procDirectory.resolve("stat")).split(" ", -1)[18]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

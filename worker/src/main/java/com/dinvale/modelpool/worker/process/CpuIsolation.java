@@ -24,15 +24,22 @@ import org.slf4j.LoggerFactory;
  *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
- *       slot cannot starve it.
+ *       slot cannot starve it. The event loop and the ready critical models also rank above the session's other
+ *       processes, if the worker may raise priorities.
  * </ul>
  */
 public final class CpuIsolation {
+    private static final int FOREGROUND_NICE = -10;
+
+    /** Shorter than the kernel's default, so that the thread preempts when it wakes, also without privileges. */
+    private static final long FOREGROUND_SLICE_NANOS = 500_000;
+
     private static final int BACKGROUND_NICE = 10;
 
     /** Longer than the kernel's default of at most 3 ms, so that a thread of normal priority preempts when it wakes. */
     private static final long BACKGROUND_SLICE_NANOS = 4_000_000;
 
+    private static final String COMPILER_THREAD_NAME = " Compiler";
     private static final Logger LOG = LoggerFactory.getLogger(CpuIsolation.class);
 
     /** How non-critical work is ranked. journal/cpu-isolation.md has the measurements. */
@@ -78,18 +85,29 @@ public final class CpuIsolation {
         }
     }
 
-    /** Treats the worker's own JIT compiler threads as loaders, because one compilation can take 100 ms. */
-    public void registerCompilerThreads() {
+    /**
+     * Raises the calling thread, which is the event loop, and the collector, for which it waits. The worker's own JIT
+     * compiler threads become loaders, because one compilation can take 100 ms.
+     */
+    public void registerWorkerThreads() {
+        setPriority(0, true);
         visitThreads(ProcessHandle.current().pid(), threadId -> {
-            try {
-                if (Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
-                        .contains(" Compiler")) {
-                    addLoaderThread(threadId);
-                }
-            } catch (IOException e) {
-                LOG.debug("thread {} has exited", threadId, e);
+            String name = readThreadName(threadId);
+            if (name.contains(COMPILER_THREAD_NAME)) {
+                addLoaderThread(threadId);
+            } else if (name.equals("VM Thread")) {
+                setPriority(threadId, true);
             }
         });
+    }
+
+    /** Returns an empty name if the thread has exited. */
+    private static String readThreadName(int threadId) {
+        try {
+            return Files.readString(Path.of("/proc/" + threadId + "/comm")).strip();
+        } catch (IOException e) {
+            return "";
+        }
     }
 
     private void addLoaderThread(int threadId) {
@@ -108,7 +126,11 @@ public final class CpuIsolation {
     /** Returns false if the process keeps a lower priority than it should have. */
     boolean setProcessPriority(long pid, boolean critical) {
         boolean applied = setPriority((int) pid, critical);
-        visitThreads(pid, threadId -> setPriority(threadId, critical));
+        visitThreads(pid, threadId -> {
+            if (!critical || !readThreadName(threadId).contains(COMPILER_THREAD_NAME)) {
+                setPriority(threadId, critical);
+            }
+        });
         return applied;
     }
 
@@ -127,13 +149,14 @@ public final class CpuIsolation {
     }
 
     private boolean setPriority(int threadId, boolean critical) {
-        return switch (mode) {
-            case NONE -> true;
-            case NICE ->
-                Linux.setScheduling(
-                        threadId, false, critical ? 0 : BACKGROUND_NICE, critical ? 0 : BACKGROUND_SLICE_NANOS);
-            case IDLE -> Linux.setScheduling(threadId, !critical, critical ? 0 : BACKGROUND_NICE, 0);
-        };
+        if (mode == Mode.NONE) {
+            return true;
+        }
+        if (critical) {
+            return Linux.setScheduling(threadId, false, FOREGROUND_NICE, FOREGROUND_SLICE_NANOS)
+                    || Linux.setScheduling(threadId, false, 0, FOREGROUND_SLICE_NANOS);
+        }
+        return Linux.setScheduling(threadId, mode == Mode.IDLE, BACKGROUND_NICE, BACKGROUND_SLICE_NANOS);
     }
 
     /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */

@@ -187,14 +187,23 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         boolean critical = next.getPriority() == Priority.CRITICAL;
         boolean changed = critical != (model.getPriority() == Priority.CRITICAL);
         model = next;
+        if (changed && (ready || !critical)) {
+            updatePriority();
+        }
+    }
+
+    /** A critical model's process starts and loads at the normal priority, and is raised once it is ready. */
+    private void updatePriority() {
         Process child = process;
-        if (changed && child != null) {
+        String name = model.getName();
+        boolean critical = model.getPriority() == Priority.CRITICAL;
+        if (child != null) {
             owner.launcher.execute(() -> {
                 if (child.isAlive() && !owner.isolation.setProcessPriority(child.pid(), critical)) {
                     LOG.warn(
                             "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
                                     + " because the worker lacks CAP_SYS_NICE",
-                            next.getName());
+                            name);
                 }
             });
         }
@@ -292,6 +301,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         reportFinding(sample == null ? null : watchdog.checkMemory(sample, 0));
         if (!stopped) {
             ready = true;
+            if (model.getPriority() == Priority.CRITICAL) {
+                updatePriority();
+            }
             owner.updateAffinities();
             watchdog.recordServiceTime(warmUpNanos);
             events.onReady(
