@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
@@ -28,5 +29,7 @@ public interface Coordination {
 
         /** Entries may repeat workers that are already known. */
         void onWorkerDirectory(WorkerDirectory changes);
+
+        default void onBlockedModels(BlockedModels blocked) {}
     }
 }

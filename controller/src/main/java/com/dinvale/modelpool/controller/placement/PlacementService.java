@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.placement;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
@@ -124,6 +125,11 @@ public final class PlacementService implements LeaderService {
             LOG.info("planning begins with {} workers", workerSessions.size());
         }
         metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos);
+        BlockedModels blocked = planner.pollBlockedModels();
+        if (blocked != null) {
+            sendToGateways(
+                    ControllerMessage.newBuilder().setBlockedModels(blocked).build());
+        }
     }
 
     private void publishSummary() {
@@ -156,8 +162,12 @@ public final class PlacementService implements LeaderService {
                     .setWorkerDirectory(directoryChanges)
                     .build();
             directoryChanges.clear();
-            List.copyOf(gatewaySessions).forEach(session -> session.send(message));
+            sendToGateways(message);
         }
+    }
+
+    private void sendToGateways(ControllerMessage message) {
+        List.copyOf(gatewaySessions).forEach(session -> session.send(message));
     }
 
     private void sendAssignment(String workerId, Assignment assignment) {

@@ -21,6 +21,7 @@ final class ClusterState {
     final long term;
     final EventLog events;
     final AssignmentQueue assignments;
+    final StoreHealth store = new StoreHealth();
     final Map<String, WorkerState> workersById = new LinkedHashMap<>();
     final List<WorkerState> workers = new ArrayList<>();
     final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
@@ -108,6 +109,7 @@ final class ClusterState {
         worker.replicas.add(replica);
         model.replicas.add(replica);
         model.standbyCount++;
+        model.unplaced = false;
         markChanged(model);
         return replica;
     }
@@ -125,6 +127,14 @@ final class ClusterState {
         model.reserveChanged = true;
         model.elasticChanged = true;
         lastChangeNanos = getNanos();
+    }
+
+    /** Lets the models that found no room search again in the next round. */
+    void retryPlacements() {
+        for (ModelState model : models) {
+            model.reserveRetryNanos = getNanos();
+            model.elasticRetryNanos = getNanos();
+        }
     }
 
     /** Sets a class and a reserve in the state only. */

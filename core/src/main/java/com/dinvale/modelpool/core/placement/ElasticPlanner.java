@@ -19,11 +19,13 @@ final class ElasticPlanner {
 
     private final ClusterState cluster;
     private final Placer placer;
+    private final ColdStarts coldStarts;
     private final long[] typicalServiceNanos = {DEFAULT_SERVICE_NANOS, DEFAULT_SERVICE_NANOS, DEFAULT_SERVICE_NANOS};
     private int incompleteCount;
 
-    ElasticPlanner(ClusterState cluster, Placer placer) {
+    ElasticPlanner(ClusterState cluster, Placer placer, ColdStarts coldStarts) {
         this.cluster = cluster;
+        this.coldStarts = coldStarts;
         this.placer = placer;
     }
 
@@ -61,6 +63,8 @@ final class ElasticPlanner {
                 adjustHeadroom(model);
                 scaleIn(model);
                 model.elasticIncomplete &= model.suppliedSlots < model.requiredSlots;
+                model.unplacedSinceNanos = model.unplaced ? model.unplacedSinceNanos : nowNanos;
+                model.unplaced = model.replicas.isEmpty() && model.requiredSlots > 0;
                 if (model.suppliedSlots < model.requiredSlots && nowNanos - model.elasticRetryNanos >= 0) {
                     growing.add(model);
                 }
@@ -69,8 +73,12 @@ final class ElasticPlanner {
         growing.sort(Comparator.comparingInt((ModelState model) -> -model.getPriorityRank())
                 .thenComparingDouble(model -> -model.computePressure()));
         for (ModelState model : growing) {
-            if (!placer.isExhausted()) {
+            boolean cold = model.replicas.isEmpty() && !model.isCritical();
+            if (!placer.isExhausted() && (!cold || coldStarts.hasPermit())) {
                 scaleOut(model);
+                if (cold && !model.replicas.isEmpty()) {
+                    coldStarts.takePermit();
+                }
             }
         }
     }
@@ -149,13 +157,13 @@ final class ElasticPlanner {
         int loadLimit = model.getMaxReplicas() - model.countReplicas(replica -> !replica.retiring);
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
         addReplicas(model, targetSlots, placer.startSearch(createRequest(model, digest, "demand"), expectedCount, 0));
-        if (model.suppliedSlots < model.requiredSlots) {
+        if (model.suppliedSlots < model.requiredSlots && !placer.isInterrupted()) {
             addReplicas(
                     model,
                     targetSlots,
                     placer.startSearch(createRequest(model, digest, "demand"), expectedCount, loadLimit));
         }
-        model.elasticIncomplete = model.suppliedSlots < model.requiredSlots;
+        model.elasticIncomplete = model.suppliedSlots < model.requiredSlots && !placer.isInterrupted();
         if (model.elasticIncomplete) {
             model.elasticRetryNanos = placer.computeRetryNanos(model, incompleteCount);
         }
@@ -191,7 +199,8 @@ final class ElasticPlanner {
         elastic.sort(Comparator.comparingDouble(ElasticPlanner::estimateSlots));
         for (Replica replica : elastic) {
             double slots = estimateSlots(replica);
-            if (keptSlots == 0 || (replica.isReady() && model.suppliedSlots - slots >= keptSlots)) {
+            // A standby replica yields at once, so a slow load would be displaced by the next and never finish.
+            if (replica.isReady() && (keptSlots == 0 || model.suppliedSlots - slots >= keptSlots)) {
                 model.suppliedSlots -= slots;
                 cluster.assignReplica(replica, ReplicaClass.STANDBY, 0);
             }
@@ -251,8 +260,9 @@ final class ElasticPlanner {
         if (model.replicas.stream().allMatch(model::isOutdated) && cluster.getNanos() - model.elasticRetryNanos >= 0) {
             ReplicaRequest request = new ReplicaRequest(
                     model, model.rollout.activeDigest, ReplicaClass.ELASTIC, 0, ReplicaRequest.Mode.SUCCEED, "rollout");
-            model.rollout.blocked =
-                    placer.startSearch(request, 1, 1).placeReplica(0) == null && !model.isFailingToLoad();
+            model.rollout.blocked = placer.startSearch(request, 1, 1).placeReplica(0) == null
+                    && !model.isFailingToLoad()
+                    && !placer.isInterrupted();
             if (model.rollout.blocked) {
                 model.elasticRetryNanos = placer.computeRetryNanos(model, incompleteCount);
             }

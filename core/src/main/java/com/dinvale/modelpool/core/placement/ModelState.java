@@ -66,6 +66,11 @@ final class ModelState {
     boolean shortfallSeen;
     boolean elasticIncomplete;
     long elasticRetryNanos;
+
+    /** The model has demand, and has had no replica since {@link #unplacedSinceNanos}. */
+    boolean unplaced;
+
+    long unplacedSinceNanos;
     int standbyTarget;
 
     /** The elastic replicas must be planned in the next round. */

@@ -16,6 +16,12 @@ final class Placer {
     /** Bounds the duration of a round. Work beyond it continues in the next one. */
     private static final int EVALUATIONS_PER_ROUND = 20_000;
 
+    /** A placement, with its events and its assignment, takes about as long as this many evaluations. */
+    private static final int EVALUATIONS_PER_PLACEMENT = 40;
+
+    /** No search starts later in a round, because a busy machine stretches the evaluations. */
+    private static final long MAX_ROUND_NANOS = 25_000_000;
+
     /** Replicas are chosen among this many feasible workers, plus a multiple of the number requested. */
     private static final int MIN_SAMPLE_SIZE = 256;
 
@@ -28,6 +34,9 @@ final class Placer {
     private final Function<String, Set<String>> cachingWorkers;
     private int evaluationLimit;
     private int remainingEvaluations;
+    private int remainingPlacements;
+    private long roundStartNanos;
+    private boolean interrupted;
     private int scanIndex;
 
     Placer(ClusterState cluster, Function<String, Set<String>> cachingWorkers) {
@@ -45,10 +54,13 @@ final class Placer {
 
     /** The limit starts low and rises with use, because a new leader runs this code before it is compiled. */
     void startRound() {
-        if (isExhausted()) {
+        if (remainingEvaluations <= 0 || remainingPlacements <= 0) {
             evaluationLimit = Math.min(EVALUATIONS_PER_ROUND, evaluationLimit + EVALUATIONS_PER_ROUND / 10);
         }
         remainingEvaluations = evaluationLimit;
+        remainingPlacements = evaluationLimit / EVALUATIONS_PER_PLACEMENT;
+        roundStartNanos = cluster.getNanos();
+        interrupted = false;
     }
 
     /** Counts a pass over the replicas of {@code model} against the round's limit. */
@@ -57,7 +69,14 @@ final class Placer {
     }
 
     boolean isExhausted() {
-        return remainingEvaluations <= 0;
+        return remainingEvaluations <= 0
+                || remainingPlacements <= 0
+                || cluster.getNanos() - roundStartNanos >= MAX_ROUND_NANOS;
+    }
+
+    /** Returns whether a search has stopped at the round's limit, and not for lack of room. */
+    boolean isInterrupted() {
+        return interrupted;
     }
 
     /** Ranks the workers for about {@code expectedCount} replicas, of which at most {@code loadLimit} are loads. */
@@ -115,7 +134,8 @@ final class Placer {
                 }
             }
             List<WorkerState> workers = cluster.workers;
-            long sampleSize = (request.isPinned() ? MIN_PINNED_SAMPLE_SIZE : MIN_SAMPLE_SIZE) + 4L * expectedCount;
+            long sampleSize = (request.isPinned() ? MIN_PINNED_SAMPLE_SIZE : MIN_SAMPLE_SIZE)
+                    + 4L * Math.min(expectedCount, remainingPlacements);
             for (int count = 0; remainingLoads > 0 && sampleSize > 0 && count < workers.size(); count++) {
                 scanIndex = (scanIndex + 1) % workers.size();
                 remainingEvaluations--;
@@ -137,7 +157,7 @@ final class Placer {
             }
         }
 
-        /** Places one replica, with up to {@code reservedSlots} if it is pinned. Returns null if no worker is left. */
+        /** Places one replica, with up to {@code reservedSlots} if it is pinned. Returns null if no worker is left, or if the round's limit {@linkplain #isInterrupted interrupts} the search. */
         @Nullable
         Replica placeReplica(double reservedSlots) {
             while (true) {
@@ -150,6 +170,10 @@ final class Placer {
                 if (best == null) {
                     return null;
                 }
+                if (remainingPlacements <= 0) {
+                    interrupted = true;
+                    return null;
+                }
                 // Earlier evictions may have made this worker's victims more valuable.
                 Candidate ranked = best.candidates.remove();
                 Candidate current = scorer.evaluateWorker(ranked.worker(), remainingLoads > 0);
@@ -157,6 +181,7 @@ final class Placer {
                     best.candidates.add(current);
                 } else if (current != null) {
                     best.pinnedCount += request.isPinned() ? 1 : 0;
+                    remainingPlacements--;
                     return applyCandidate(current, reservedSlots);
                 }
             }
@@ -181,7 +206,9 @@ final class Placer {
             }
             remainingLoads--;
             cluster.loadReplica(worker, request, slots);
-            return worker.replicas.getLast();
+            Replica replica = worker.replicas.getLast();
+            replica.readingStore = cachingWorkers.apply(request.digest()).isEmpty();
+            return replica;
         }
     }
 }

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.ModelDemand;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where replicas live, for one leader term. It learns residency from the workers' reports and demand from the
@@ -35,7 +37,9 @@ public final class Planner {
     private final ClusterState cluster;
 
     private final WorkerTracker tracker;
+    private final Reachability reachability;
     private final Placer placer;
+    private final ColdStarts coldStarts;
     private final ReservePlanner reservePlanner;
     private final ElasticPlanner elasticPlanner;
     private final StandbyPlanner standbyPlanner;
@@ -56,8 +60,10 @@ public final class Planner {
         cluster = new ClusterState(scheduler, term, output);
         tracker = new WorkerTracker(cluster);
         placer = new Placer(cluster, cachingWorkers);
+        reachability = new Reachability(cluster);
+        coldStarts = new ColdStarts(cluster);
         reservePlanner = new ReservePlanner(cluster, placer);
-        elasticPlanner = new ElasticPlanner(cluster, placer);
+        elasticPlanner = new ElasticPlanner(cluster, placer, coldStarts);
         standbyPlanner = new StandbyPlanner(cluster, placer);
         startNanos = scheduler.getNanos();
         lastRoundNanos = startNanos;
@@ -114,7 +120,9 @@ public final class Planner {
                 model.recordServiceTime(demand.getServiceNanos(), cluster.loadingHeavily, cluster.getNanos());
             }
         }
+        reachability.recordReport(gatewayId, report.getUnreachableWorkerIdsList());
         for (Ejection ejection : report.getEjectionsList()) {
+            tracker.recordEjection(ejection.getWorkerId());
             cluster.events.addEvent(
                     PlacementEvent.Kind.EJECTION,
                     ejection.getWorkerId(),
@@ -153,12 +161,14 @@ public final class Planner {
         long nowNanos = cluster.getNanos();
         long gapNanos = nowNanos - lastRoundNanos;
         lastRoundNanos = nowNanos;
+        reachability.updateWorkers();
         tracker.updateLiveness(gapNanos > PAUSE_NANOS ? gapNanos : 0);
         discovering = discovering && !isDiscoveryComplete(nowNanos);
         if (discovering) {
             return;
         }
         placer.startRound();
+        coldStarts.startRound();
         reservePlanner.planReserves();
 
         elasticPlanner.planDemand();
@@ -167,6 +177,11 @@ public final class Planner {
             standbyPlanner.planStandby();
         }
         cluster.assignments.flushRound(cluster.workers.size());
+    }
+
+    /** Returns what the owner must send to every gateway after a round, or null. */
+    public @Nullable BlockedModels pollBlockedModels() {
+        return coldStarts.pollBlockedModels();
     }
 
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */

@@ -26,6 +26,9 @@ final class Replica {
     boolean exclusive;
     long readyNanos;
 
+    /** The replica is fetching a digest that no worker had on disk. */
+    boolean readingStore;
+
     /** The replica serves only until a successor is ready. */
     boolean retiring;
 

@@ -12,9 +12,10 @@ final class ReservePlanner {
     private static final long DEFRAGMENTATION_PERIOD_NANOS = 2_000_000_000;
 
     /** A critical reserve should be whole this long after a worker fell silent. */
-    private static final long CRITICAL_RECOVERY_NANOS = 4_700_000_000L;
+    private static final long CRITICAL_RECOVERY_NANOS = 4_500_000_000L;
 
-    private static final long MIN_SILENCE_NANOS = 1_350_000_000;
+    /** A pause of one second, a heartbeat period and a margin. */
+    private static final long MIN_SILENCE_NANOS = 1_300_000_000;
 
     static final double TOLERANCE = 1e-6;
 
@@ -105,8 +106,12 @@ final class ReservePlanner {
         }
         long silenceLimit = getSilenceLimit(model);
         boolean placed = fillReserve(model, silenceLimit, ReplicaRequest.Mode.PROMOTE_OR_LOAD);
-        if (model.isCritical()) {
+        if (model.isCritical() && !placer.isInterrupted()) {
             fillReserve(model, WorkerState.SUSPECT_NANOS, ReplicaRequest.Mode.PROMOTE);
+        }
+        if (placer.isInterrupted()) {
+            model.reserveChanged = true;
+            return;
         }
         takeOverSlots(model);
         rollout.blocked = !startSuccessors(model, silenceLimit);
@@ -148,7 +153,7 @@ final class ReservePlanner {
         }
         int count = model.getReserveReplicas();
         addReplicas(model, pinned, mode, count);
-        if (mode == ReplicaRequest.Mode.PROMOTE) {
+        if (mode == ReplicaRequest.Mode.PROMOTE || placer.isInterrupted()) {
             return false;
         }
         addSlots(model, pinned, model.getReserveSlots() - sumSlots(pinned));
@@ -292,6 +297,6 @@ final class ReservePlanner {
                 && search.placeReplica(slots) != null) {
             placedCount++;
         }
-        return placedCount + pendingCount > 0 || model.isFailingToLoad();
+        return placedCount + pendingCount > 0 || model.isFailingToLoad() || placer.isInterrupted();
     }
 }

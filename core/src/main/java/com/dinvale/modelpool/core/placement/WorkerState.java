@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker: its last report, with the assignments that it has not acknowledged yet applied on top. */
 final class WorkerState {
+    static final long HEARTBEAT_NANOS = 250_000_000;
+
     /** Three missed heartbeats, less a margin. The worker gets no new replicas, and standby ones take over. */
     static final long SUSPECT_NANOS = 600_000_000;
 
@@ -43,7 +45,17 @@ final class WorkerState {
     long lastMessageNanos;
     long silentNanos;
     long responsiveSinceNanos;
+    long connectedNanos;
     long disconnectedNanos;
+
+    /** A gateway has ejected one of the replicas since the last message, first at {@link #ejectedNanos}. */
+    boolean ejected;
+
+    long ejectedNanos;
+
+    /** Most gateways have no link to the worker, so it is lost although the leader may hear it. */
+    boolean unreachable;
+
     boolean connected;
     boolean lost;
     boolean cordoned;

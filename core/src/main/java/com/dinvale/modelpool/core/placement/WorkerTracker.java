@@ -13,6 +13,7 @@ import java.util.List;
 final class WorkerTracker {
     private final ClusterState cluster;
     private long lastJoinNanos;
+    private boolean roomAdded;
 
     WorkerTracker(ClusterState cluster) {
         this.cluster = cluster;
@@ -36,6 +37,9 @@ final class WorkerTracker {
         cluster.assignments.discardChanges(worker);
         worker.spec = spec;
         worker.connected = true;
+        worker.connectedNanos = cluster.getNanos();
+        worker.unreachable = false;
+        worker.ejected = false;
         worker.lost = false;
         worker.reconciled = false;
         worker.lastReport = null;
@@ -48,7 +52,8 @@ final class WorkerTracker {
 
     void recordHeartbeat(WorkerState worker) {
         worker.lastMessageNanos = cluster.getNanos();
-        if (worker.isResponsive()) {
+        worker.ejected = false;
+        if (worker.isResponsive() || worker.unreachable) {
             return;
         }
         worker.silentNanos = 0;
@@ -63,23 +68,49 @@ final class WorkerTracker {
         }
     }
 
+    void recordEjection(String workerId) {
+        WorkerState worker = cluster.workersById.get(workerId);
+        if (worker != null && !worker.ejected) {
+            worker.ejected = true;
+            worker.ejectedNanos = cluster.getNanos();
+        }
+    }
+
     /** Classifies silent workers. {@code pausedNanos} is time in which this process could not have heard them. */
     void updateLiveness(long pausedNanos) {
         long nowNanos = cluster.getNanos();
+        if (roomAdded) {
+            roomAdded = false;
+            cluster.retryPlacements();
+        }
         for (WorkerState worker : cluster.workers) {
             if (worker.lost) {
                 continue;
             }
             worker.lastMessageNanos += Math.min(pausedNanos, nowNanos - worker.lastMessageNanos);
-            worker.silentNanos = nowNanos - worker.lastMessageNanos;
+            worker.ejected &= pausedNanos == 0;
+            worker.silentNanos = computeSilence(worker, nowNanos);
             if (!worker.connected && nowNanos - worker.disconnectedNanos >= WorkerState.RECONNECT_NANOS) {
                 loseWorker(worker, "its link closed");
             } else if (worker.silentNanos >= WorkerState.LOST_NANOS) {
                 loseWorker(worker, "no message for " + worker.silentNanos / 1_000_000 + " ms");
+            } else if (worker.unreachable) {
+                loseWorker(worker, "most gateways have no link to " + worker.spec.getLinkAddress());
             } else if (!worker.isResponsive()) {
                 worker.replicas.forEach(replica -> cluster.markChanged(replica.model));
             }
         }
+    }
+
+    /**
+     * The limits on silence allow for a worker that stopped a whole heartbeat period after its last message. An ejection
+     * shows that it stopped earlier, so the rest of that period counts as elapsed.
+     */
+    private static long computeSilence(WorkerState worker, long nowNanos) {
+        long silentNanos = nowNanos - worker.lastMessageNanos;
+        return worker.ejected && silentNanos >= WorkerState.SUSPECT_NANOS
+                ? Math.max(silentNanos, nowNanos - worker.ejectedNanos + WorkerState.HEARTBEAT_NANOS)
+                : silentNanos;
     }
 
     private void loseWorker(WorkerState worker, String message) {
@@ -107,7 +138,7 @@ final class WorkerTracker {
             worker.awaitedSequence = 0;
         }
         // An earlier report would undo the assignments that are on their way. The worker reports again after them.
-        if (worker.awaitedSequence == 0) {
+        if (worker.awaitedSequence == 0 && !worker.lost) {
             reconcileReplicas(worker, report);
         }
     }
@@ -130,6 +161,9 @@ final class WorkerTracker {
         model.lastFailure = event;
         model.reserveChanged = true;
         model.rollout.recordFailure(failure);
+        if (replica != null && replica.readingStore && failure.getKind() == ReplicaFailure.Kind.FETCH_FAILED) {
+            cluster.store.recordFailure(model.backoffsByDigest.containsKey(failure.getDigest()), nowNanos);
+        }
         boolean wasReady = replica != null && replica.isReady();
         worker.backoffsByModel.values().removeIf(backoff -> backoff.isExpired(nowNanos));
         worker.backoffsByModel
@@ -164,6 +198,7 @@ final class WorkerTracker {
         missing.forEach(cluster::detachReplica);
         if (!worker.reconciled) {
             worker.reconciled = true;
+            roomAdded = true;
             cluster.lastChangeNanos = cluster.getNanos();
             worker.markModelsChanged();
         }
@@ -195,5 +230,9 @@ final class WorkerTracker {
             }
         }
         replica.state = status.getState();
+        if (replica.readingStore && replica.state != ReplicaState.FETCHING) {
+            replica.readingStore = false;
+            cluster.store.recordSuccess();
+        }
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A burst may queue for most of its deadline. Once every replica has been backed up for a whole interval, the
  * overload is sustained, and a request is admitted only into a shallow queue, until an interval passes with no refusal.
+ * A backlog that is shrinking, or that waits for loads, is not sustained: journal/placement-long-tail.md.
  */
 final class CapacityAdmission<P> {
     static final int MAX_WAITING_CALLS = 8192;
@@ -28,6 +29,9 @@ final class CapacityAdmission<P> {
     private final RoutingContext<P> context;
     private boolean backedUp;
     private long backedUpSinceNanos;
+    /** The number of waiting calls at {@link #backedUpSinceNanos}. */
+    private int initialWaitingCount;
+
     private boolean overloaded;
     private long lastRefusalNanos;
     private long lastArrivalNanos;
@@ -59,7 +63,7 @@ final class CapacityAdmission<P> {
                     + formatMillis(remainingNanos));
         }
         boolean shallow = target != null && isShallow(target);
-        long waitNanos = target != null ? target.waitNanos() : route.estimateGatewayWaitNanos();
+        long waitNanos = target != null ? target.waitNanos() : route.estimateGatewayWaitNanos(nowNanos);
         updateOverload(shallow, nowNanos);
         if (waitNanos > Math.max(0, remainingNanos - serviceNanos) * 3 / 4 || (overloaded && !shallow)) {
             lastRefusalNanos = nowNanos;
@@ -111,13 +115,23 @@ final class CapacityAdmission<P> {
         lastArrivalNanos = nowNanos;
         if (shallow) {
             backedUp = false;
-        } else if (!backedUp || gap) {
-            backedUp = true;
-            backedUpSinceNanos = nowNanos;
+        } else if (!backedUp || gap || route.expectsCapacity(nowNanos)) {
+            startInterval(nowNanos);
+            overloaded &= !route.expectsCapacity(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
-            overloaded = true;
-            lastRefusalNanos = nowNanos;
+            if (route.getWaitingCount() < initialWaitingCount - initialWaitingCount / 8) {
+                startInterval(nowNanos);
+            } else {
+                overloaded = true;
+                lastRefusalNanos = nowNanos;
+            }
         }
+    }
+
+    private void startInterval(long nowNanos) {
+        backedUp = true;
+        backedUpSinceNanos = nowNanos;
+        initialWaitingCount = route.getWaitingCount();
     }
 
     private @Nullable Failure checkLoad(Call<P> call, long remainingNanos, long nowNanos) {
@@ -136,6 +150,11 @@ final class CapacityAdmission<P> {
             return refuse("has no ready replica");
         }
         long loadNanos = route.loads.estimateRemainingNanos(nowNanos);
+        String block = route.loads.describeBlock(nowNanos);
+        if (block != null) {
+            return route.createOverload(
+                    Reason.MODEL_LOADING, "has no ready replica; " + block, Math.max(SECOND, loadNanos));
+        }
         boolean stalled = !route.loads.isLoading() && loadStalledUntilNanos - nowNanos > 0;
         if (route.isCritical() || stalled || loadNanos + route.serviceTime.getMeanNanos() > remainingNanos) {
             String cause = route.isCritical()

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.routing.RoutingContext.SECOND;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -92,6 +93,16 @@ final class ModelRoute<P> {
         String digest = call.digest.isEmpty() ? policy.getActiveDigest() : call.digest;
         if (context.policy.findApproval(name, digest) == null) {
             call.failWithFallback(Reason.DIGEST_REVOKED, "lost its approval while the request was in progress");
+        }
+    }
+
+    /** Ends the calls that wait for a first replica, which for {@code cause} will not come in time. */
+    void blockLoads(BlockedModel.Cause cause) {
+        loads.setBlockCause(cause);
+        if (routableCount == 0) {
+            Reason reason = cause == BlockedModel.Cause.LOADS_FAIL ? Reason.MODEL_FAILED : Reason.DEADLINE;
+            String detail = "has no ready replica; " + loads.describeBlock(context.scheduler.getNanos());
+            List.copyOf(waitingCalls).forEach(call -> call.failWithFallback(reason, detail));
         }
     }
 
@@ -250,10 +261,24 @@ final class ModelRoute<P> {
     }
 
     /** Returns how long a call that joins the waiting ones will wait, by Little's law, counting on loading replicas. */
-    long estimateGatewayWaitNanos() {
+    long estimateGatewayWaitNanos(long nowNanos) {
         long responseNanos = Math.max(responseTime.getMeanNanos(), serviceTime.getMeanNanos());
-        int concurrency = Math.max(inFlightCount, (routableSlotCount + loads.getLoadingCount()) / context.gatewayCount);
-        return (waitingCalls.size() + 1L) * responseNanos / Math.max(1, concurrency);
+        int slotCount = routableSlotCount + loads.getLoadingCount();
+        long callCount = waitingCalls.size() + 1L;
+        long waitNanos =
+                callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / context.gatewayCount));
+        if (!expectsCapacity(nowNanos)) {
+            return waitNanos;
+        }
+        // The response time includes the queues of the few ready replicas, which the loaded ones will not have.
+        long drainNanos = callCount * context.gatewayCount * serviceTime.getMeanNanos() / Math.max(1, slotCount);
+        return Math.min(
+                waitNanos, Math.max(loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0, drainNanos));
+    }
+
+    /** Whether loads that fit the model's deadline are adding at least a quarter to its replicas, or have just done so. */
+    boolean expectsCapacity(long nowNanos) {
+        return !isCritical() && loads.isAddingCapacity(routableCount / 4, policy.getDeadlineNanos(), nowNanos);
     }
 
     void addWaitingCall(Call<P> call) {

@@ -4,9 +4,12 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.BlockedModel;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +32,7 @@ public final class Router<P> {
     private final PolicyRelay<P> relay;
     private final Map<String, ModelRoute<P>> routes = new LinkedHashMap<>();
     private final Set<WorkerConnection<P>> workers = new LinkedHashSet<>();
+    private final List<ModelRoute<P>> blockedRoutes = new ArrayList<>();
     private boolean draining;
 
     public Router(Scheduler scheduler, RandomGenerator random, RouterHost<P> host, RoutingOptions options) {
@@ -106,6 +110,19 @@ public final class Router<P> {
         for (WorkerConnection<P> worker : workers) {
             worker.updateReplicas();
             relay.checkWorker(worker);
+        }
+    }
+
+    /** Stops requests from waiting for the models in {@code blocked}, and lets them wait for all others. */
+    public void applyBlockedModels(BlockedModels blocked) {
+        blockedRoutes.forEach(route -> route.loads.setBlockCause(null));
+        blockedRoutes.clear();
+        for (BlockedModel model : blocked.getModelsList()) {
+            ModelRoute<P> route = routes.get(model.getModel());
+            if (route != null) {
+                blockedRoutes.add(route);
+                route.blockLoads(model.getCause());
+            }
         }
     }
 

@@ -14,6 +14,7 @@ final class LedgerPool {
     final ModelPolicy.Builder receipt;
     final ModelPolicy.Builder invoice;
     final List<ModelPolicy.Builder> smallModels;
+    String machineId = "";
     private final double scale;
 
     LedgerPool(long seed, double scale, int smallCount) {
@@ -37,15 +38,24 @@ final class LedgerPool {
         return smallModels.stream().map(ModelPolicy.Builder::getName).toList();
     }
 
-    /** Starts the workers, applies the models, and warms up for 20 s. Rates are those of scale 1. */
-    SimulatedPool start(double invoiceRate, double zipfExponent) {
-        pool.addWorkers(scaleCount(400), SimulatedPool.createSpec(2, 3072, 3));
+    /** Starts the workers, applies the models, and lets the pinned replicas load. */
+    void applyModels() {
+        pool.addWorkers(
+                scaleCount(400),
+                SimulatedPool.createSpec(2, 3072, 3).toBuilder()
+                        .setMachineId(machineId)
+                        .build());
         pool.advanceSeconds(1);
         pool.updatePolicy(policy -> {
             policy.addModels(receipt).addModels(invoice);
             smallModels.forEach(policy::addModels);
         });
         pool.advanceSeconds(5);
+    }
+
+    /** Calls {@link #applyModels}, and warms up for 20 s. Rates are those of scale 1. */
+    SimulatedPool start(double invoiceRate, double zipfExponent) {
+        applyModels();
         pool.ratesByModel.put(RECEIPT, 3000 * scale);
         pool.ratesByModel.put(INVOICE, invoiceRate * scale);
         pool.setZipfRates(listSmallNames(), 1500 * scale, zipfExponent);

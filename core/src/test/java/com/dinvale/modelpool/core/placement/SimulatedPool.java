@@ -3,8 +3,10 @@ package com.dinvale.modelpool.core.placement;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -40,6 +42,7 @@ final class SimulatedPool {
     final Random random;
     final Map<String, SimulatedWorker> workersById = new LinkedHashMap<>();
     final Map<String, SimulatedWorker> sessionsById = new LinkedHashMap<>();
+    final List<SimulatedGateway> gateways = new ArrayList<>();
     final Set<String> unloadableDigests = new HashSet<>();
     final Set<String> unfetchingWorkers = new HashSet<>();
     final Set<String> failingDigests = new HashSet<>();
@@ -50,6 +53,12 @@ final class SimulatedPool {
     PolicySnapshot policy = PolicySnapshot.NONE;
     Planner planner;
     long loadNanos = 3_050_000_000L;
+    boolean storeDown;
+
+    /** Process starts per second that the workers' shared CPUs allow; they slow one another down. 0 is unlimited. */
+    double startRate;
+
+    int startingCount;
     int loadCount;
     int evictionCount;
 
@@ -65,6 +74,10 @@ final class SimulatedPool {
             long startNanos = System.nanoTime();
             planner.planRound();
             roundListener.accept(System.nanoTime() - startNanos);
+            BlockedModels blocked = planner.pollBlockedModels();
+            if (blocked != null) {
+                gateways.forEach(gateway -> gateway.router.applyBlockedModels(blocked));
+            }
         });
         for (int index = 0; index < GATEWAY_COUNT; index++) {
             String gatewayId = "gateway-" + index;
@@ -111,6 +124,15 @@ final class SimulatedPool {
         return cachingWorkersByDigest.computeIfAbsent(digest, unused -> new HashSet<>());
     }
 
+    /** Adds gateways that route requests. The rates in {@link #ratesByModel} need none. */
+    void addGateways(int count) {
+        for (int index = 0; index < count; index++) {
+            SimulatedGateway gateway = new SimulatedGateway(this, "router-" + gateways.size());
+            gateways.add(gateway);
+            updatePolicy(next -> next.addGateways(GatewayMember.newBuilder().setId(gateway.id)));
+        }
+    }
+
     void addWorkers(int count, WorkerSpec spec) {
         for (int index = 0; index < count; index++) {
             startWorker("worker-" + workersById.size(), spec);
@@ -146,6 +168,7 @@ final class SimulatedPool {
         Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         change.accept(next);
         policy = new PolicySnapshot(next.build());
+        gateways.forEach(gateway -> gateway.router.applyPolicy(policy));
         sessionsById.values().forEach(worker -> worker.receivePolicy(policy));
         planner.applyPolicy(policy);
     }
@@ -183,14 +206,20 @@ final class SimulatedPool {
 
     /** Spreads {@code rate} over {@code models} by a Zipf distribution, in a new random order. */
     void setZipfRates(List<String> models, double rate, double exponent) {
+        ratesByModel.putAll(drawZipfRates(models, rate, exponent));
+    }
+
+    Map<String, Double> drawZipfRates(List<String> models, double rate, double exponent) {
+        Map<String, Double> rates = new LinkedHashMap<>();
         List<String> shuffled = new ArrayList<>(models);
         Collections.shuffle(shuffled, random);
         double total = LongStream.rangeClosed(1, models.size())
                 .mapToDouble(rank -> Math.pow((double) rank, -exponent))
                 .sum();
         for (int index = 0; index < shuffled.size(); index++) {
-            ratesByModel.put(shuffled.get(index), rate * Math.pow(index + 1, -exponent) / total);
+            rates.put(shuffled.get(index), rate * Math.pow(index + 1, -exponent) / total);
         }
+        return rates;
     }
 
     private void reportDemand(String gatewayId) {

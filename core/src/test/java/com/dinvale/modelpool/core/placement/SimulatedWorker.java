@@ -1,9 +1,12 @@
 package com.dinvale.modelpool.core.placement;
 
+import static com.dinvale.modelpool.core.placement.WorkerState.HEARTBEAT_NANOS;
+
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -23,7 +26,8 @@ import java.util.List;
 /** One process of a production {@link WorkerCore}, with timed loads and an ordered link to the planner. */
 final class SimulatedWorker {
     private static final long LINK_NANOS = 1_000_000;
-    private static final long HEARTBEAT_NANOS = 250_000_000;
+    private static final long FETCH_TIMEOUT_NANOS = 10_000_000_000L;
+    private static final long START_STEP_NANOS = 50_000_000;
     private static final long EXIT_NANOS = 20_000_000;
 
     final String id;
@@ -138,7 +142,7 @@ final class SimulatedWorker {
         }
     }
 
-    private void runTask(Runnable task) {
+    void runTask(Runnable task) {
         if (paused) {
             deferredTasks.add(task);
         } else if (!killed) {
@@ -175,8 +179,32 @@ final class SimulatedWorker {
         boolean cached = pool.getCachingWorkers(digest).contains(id);
         long fetchNanos = cached ? 0 : (long) (model.getMemoryBytes() / SimulatedPool.LINK_BYTES_PER_NANO);
         return new ReplicaHost.Instance<>() {
+            private boolean stopped;
+
             @Override
             public void startProcess() {
+                if (pool.storeDown && pool.getCachingWorkers(digest).isEmpty()) {
+                    scheduler.schedule(
+                            FETCH_TIMEOUT_NANOS, () -> events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "no source"));
+                } else if (pool.startRate > 0) {
+                    pool.startingCount++;
+                    advanceStart(0);
+                } else {
+                    loadModel();
+                }
+            }
+
+            private void advanceStart(double progress) {
+                if (progress < 1 && !stopped) {
+                    double step = START_STEP_NANOS / 1e9 * pool.startRate / pool.startingCount;
+                    pool.scheduler.schedule(START_STEP_NANOS, () -> advanceStart(progress + step));
+                } else {
+                    pool.startingCount--;
+                    loadModel();
+                }
+            }
+
+            private void loadModel() {
                 scheduler.schedule(fetchNanos + pool.loadNanos, () -> {
                     pool.getCachingWorkers(digest).add(id);
                     if (pool.unfetchingWorkers.contains(id)) {
@@ -191,12 +219,15 @@ final class SimulatedWorker {
 
             @Override
             public void stopProcess() {
+                stopped = true;
                 scheduler.schedule(EXIT_NANOS, events::onExited);
             }
 
             @Override
             public void execute(int slotIndex, String input, Completion<String> completion) {
-                throw new UnsupportedOperationException("placement is simulated without requests");
+                scheduler.schedule(
+                        pool.getServiceNanos(model.getName()),
+                        () -> completion.complete(Completed.Status.OK, "", input));
             }
 
             @Override

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -17,12 +19,16 @@ import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.gateway.InferenceCall;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link Router} to the front ends, the coordination and the workers. Confined to the gateway's loop. */
 public final class RoutingBackend<C extends Coordination> implements InferenceBackend, AutoCloseable {
+    private static final long REACHABILITY_PERIOD_NANOS = 250_000_000;
+
+    private final Scheduler.Timer reachabilityTimer;
     private final Router<ByteBuf> router;
     private final WorkerLinks links;
     private final C coordination;
@@ -43,7 +49,22 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
             public void onWorkerDirectory(WorkerDirectory changes) {
                 links.applyDirectory(changes);
             }
+
+            @Override
+            public void onBlockedModels(BlockedModels blocked) {
+                router.applyBlockedModels(blocked);
+            }
         });
+        reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, this::reportUnreachable);
+    }
+
+    private void reportUnreachable() {
+        List<String> workerIds = links.listUnreachableWorkers();
+        if (!workerIds.isEmpty()) {
+            coordination.reportDemand(DemandReport.newBuilder()
+                    .addAllUnreachableWorkerIds(workerIds)
+                    .build());
+        }
     }
 
     public C getCoordination() {
@@ -94,6 +115,7 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
     /** Closes the links to workers, but not the coordination. */
     @Override
     public void close() {
+        reachabilityTimer.cancel();
         links.close();
         router.close();
     }

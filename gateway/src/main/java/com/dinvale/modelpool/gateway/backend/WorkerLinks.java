@@ -16,6 +16,7 @@ import com.dinvale.modelpool.transport.link.LinkProtocol;
 import com.dinvale.modelpool.transport.link.PersistentLink;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ final class WorkerLinks implements AutoCloseable {
 
     /** With a tenth of the workers down, a gateway dials about 100 times per second, however many there are. */
     private static final long BACKOFF_NANOS_PER_WORKER = 1_250_000;
+
+    /** A link that was only reset is open again by then. */
+    private static final long UNREACHABLE_NANOS = 500_000_000;
 
     private final Transport transport;
     private final Scheduler scheduler;
@@ -53,6 +57,14 @@ final class WorkerLinks implements AutoCloseable {
                 || scheduler.getNanos() - progressNanos > FIRST_DIAL_TIMEOUT_NANOS
                 || (!linksById.isEmpty() && router.countConnectedWorkers() >= linksById.size());
         return firstDialFinished;
+    }
+
+    List<String> listUnreachableWorkers() {
+        long nowNanos = scheduler.getNanos();
+        return linksById.values().stream()
+                .filter(link -> !link.answering && nowNanos - link.lostNanos >= UNREACHABLE_NANOS)
+                .map(link -> link.workerId)
+                .toList();
     }
 
     void applyDirectory(WorkerDirectory changes) {
@@ -101,6 +113,11 @@ final class WorkerLinks implements AutoCloseable {
         private long incarnation;
         private boolean listed = true;
 
+        /** The worker has sent a message on the open link. */
+        private boolean answering;
+
+        private long lostNanos = scheduler.getNanos();
+
         WorkerLink(WorkerAddress worker) {
             workerId = worker.getWorkerId();
             address = worker.getLinkAddress();
@@ -126,6 +143,7 @@ final class WorkerLinks implements AutoCloseable {
 
         @Override
         public void onMessage(WorkerMessage message, ByteBuf payload) {
+            answering = true;
             if (connection != null) {
                 connection.onMessage(message, payload);
             }
@@ -135,6 +153,10 @@ final class WorkerLinks implements AutoCloseable {
         public void onClosed(String cause) {
             if (linksById.containsKey(workerId)) {
                 LOG.info("link to {} at {} closed: {}", workerId, address, cause);
+            }
+            if (answering) {
+                answering = false;
+                lostNanos = scheduler.getNanos();
             }
             WorkerConnection<ByteBuf> closed = connection;
             connection = null;

@@ -166,6 +166,9 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         @Override
         public void onLeaderMessage(ControllerMessage message) {
             coordinator.onLeaderMessage(message);
+            if (message.hasBlockedModels()) {
+                listener.onBlockedModels(message.getBlockedModels());
+            }
         }
 
         @Override
