@@ -3,6 +3,7 @@ package com.dinvale.modelpool.simulator;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import java.util.*;
 import java.util.function.Consumer;
@@ -19,6 +20,11 @@ final class GatewayNode extends Node {
     @Nullable
     GatewayCoordinator getCoordinator() {
         return life == null ? null : life.coordinator;
+    }
+
+    /** The gateway must be running. */
+    QuotaManager getQuotas() {
+        return Objects.requireNonNull(life).coordinator.getQuotas();
     }
 
     boolean hasLease() {
@@ -67,6 +73,19 @@ final class GatewayNode extends Node {
     @Override
     void onKilled() {
         life = null;
+    }
+
+    /** Plants {@link PlantedBug#WHOLE_SHARE_LOAN}. */
+    private static PeerMessage requestWholeShares(PeerMessage message) {
+        PeerMessage.Builder changed = message.toBuilder();
+        for (QuotaEntry.Builder entry : changed.getQuotaBuilder().getEntriesBuilderList()) {
+            if (entry.hasShareRequest()) {
+                entry.getShareRequestBuilder()
+                        .setPressure(QuotaPressure.QUOTA_PRESSURE_HIGH)
+                        .setMaxUnits(Integer.MAX_VALUE);
+            }
+        }
+        return changed.build();
     }
 
     private final class Life implements GatewayCoordinator.Host, ControlLink.Listener {
@@ -122,6 +141,7 @@ final class GatewayNode extends Node {
                                     .setLoanStartNanos(message.getQuota().getLoanStartNanos() + 5 * World.SECOND)
                                     .setSessionId(1))
                             .build();
+                case WHOLE_SHARE_LOAN -> requestWholeShares(message);
                 default -> message;
             };
             world.network.sendDatagram(

@@ -7,57 +7,63 @@ import java.util.*;
 /** Checks P6 for one term: judges each eviction by the reports that the leader had when it sent it. */
 final class PinnedReplicaChecker {
     private final Map<String, List<ReplicaStatus>> replicasByWorker = new HashMap<>();
-    private final Map<String, Long> lastSequenceByWorker = new HashMap<>();
 
-    /** Replicas that an assignment has evicted or unpinned, by worker, until a report reflects that. */
-    private final Map<String, Set<String>> evictedDigests = new HashMap<>();
+    /** The changes on each worker's present link that no report reflects yet. */
+    private final Map<String, PendingChanges> pendingByWorker = new HashMap<>();
 
-    private final Map<String, Set<String>> unpinnedDigests = new HashMap<>();
+    /** Evictions on an earlier link. They may or may not have happened, so they are judged in the stricter way. */
+    private final Map<String, Set<String>> uncertainEvictions = new HashMap<>();
 
-    private final Set<String> reconnectedWorkers = new HashSet<>();
+    private static final class PendingChanges {
+        final Set<String> evictedDigests = new HashSet<>();
+        final Set<String> unpinnedDigests = new HashSet<>();
+        long lastSequence;
+    }
 
-    /** Assignments on the worker's previous link may be lost, so its next report is the whole truth. */
+    private PendingChanges getPendingChanges(String workerId) {
+        return pendingByWorker.computeIfAbsent(workerId, _ -> new PendingChanges());
+    }
+
     void recordNewSession(String workerId) {
-        reconnectedWorkers.add(workerId);
+        uncertainEvictions
+                .computeIfAbsent(workerId, _ -> new HashSet<>())
+                .addAll(getPendingChanges(workerId).evictedDigests);
+        pendingByWorker.remove(workerId);
     }
 
     void recordReport(String workerId, WorkerReport report, long term) {
         replicasByWorker.put(workerId, report.getReplicasList());
-        if (reconnectedWorkers.remove(workerId)) {
-            lastSequenceByWorker.remove(workerId);
-            evictedDigests.remove(workerId);
-            unpinnedDigests.remove(workerId);
-        }
+        uncertainEvictions.remove(workerId);
         if (report.getAssignmentTerm() == term
-                && report.getAssignmentSequence() >= lastSequenceByWorker.getOrDefault(workerId, 0L)) {
-            evictedDigests.remove(workerId);
-            unpinnedDigests.remove(workerId);
+                && report.getAssignmentSequence() >= getPendingChanges(workerId).lastSequence) {
+            pendingByWorker.remove(workerId);
         }
     }
 
     void checkAssignment(String workerId, Assignment assignment, PolicySnapshot policy) {
-        lastSequenceByWorker.put(workerId, assignment.getSequence());
+        PendingChanges pending = getPendingChanges(workerId);
+        pending.lastSequence = assignment.getSequence();
         for (DesiredReplica replica : assignment.getReplicasList()) {
             if (replica.getReplicaClass() != ReplicaClass.PINNED) {
-                unpinnedDigests.computeIfAbsent(workerId, _ -> new HashSet<>()).add(replica.getDigest());
+                pending.unpinnedDigests.add(replica.getDigest());
             }
         }
         for (Eviction eviction : assignment.getEvictionsList()) {
             boolean pinned = listReadyReplicas(workerId).stream()
                             .anyMatch(replica -> replica.getDigest().equals(eviction.getDigest())
                                     && replica.getReplicaClass() == ReplicaClass.PINNED)
-                    && !unpinnedDigests.getOrDefault(workerId, Set.of()).contains(eviction.getDigest());
-            evictedDigests.computeIfAbsent(workerId, _ -> new HashSet<>()).add(eviction.getDigest());
+                    && !pending.unpinnedDigests.contains(eviction.getDigest());
+            pending.evictedDigests.add(eviction.getDigest());
             ModelPolicy model = policy.findModel(eviction.getModel());
             if (!pinned || model == null || policy.findApproval(eviction.getModel(), eviction.getDigest()) == null) {
                 continue;
             }
             long remainingCount = replicasByWorker.keySet().stream()
-                    .flatMap(id -> listReadyReplicas(id).stream())
+                    .flatMap(id -> listRemainingReplicas(id).stream())
                     .filter(replica -> replica.getModel().equals(model.getName()))
                     .count();
             // A swap for a ready replica on the same worker takes nothing from a reserve that is already short.
-            boolean swapped = listReadyReplicas(workerId).stream()
+            boolean swapped = listRemainingReplicas(workerId).stream()
                     .anyMatch(replica -> replica.getModel().equals(model.getName()));
             if (eviction.getCause() == Eviction.Cause.DISPLACED
                     || (!swapped && remainingCount < model.getReserveReplicas())) {
@@ -84,10 +90,17 @@ final class PinnedReplicaChecker {
                 .orElse(assignment);
     }
 
+    private List<ReplicaStatus> listRemainingReplicas(String workerId) {
+        return listReadyReplicas(workerId).stream()
+                .filter(replica ->
+                        !uncertainEvictions.getOrDefault(workerId, Set.of()).contains(replica.getDigest()))
+                .toList();
+    }
+
     private List<ReplicaStatus> listReadyReplicas(String workerId) {
         return replicasByWorker.getOrDefault(workerId, List.of()).stream()
                 .filter(replica -> replica.getState() == ReplicaState.READY
-                        && !evictedDigests.getOrDefault(workerId, Set.of()).contains(replica.getDigest()))
+                        && !getPendingChanges(workerId).evictedDigests.contains(replica.getDigest()))
                 .toList();
     }
 }

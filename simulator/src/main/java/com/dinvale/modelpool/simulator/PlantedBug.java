@@ -11,6 +11,8 @@ public enum PlantedBug {
     EARLY_SHARE_RAISE,
     /** An aggregator keeps using a borrowed share for 5 s after the lender has taken it back. */
     UNEXPIRED_LOAN,
+    /** Gateways lend their whole shares, however far the demand is below the quota. */
+    WHOLE_SHARE_LOAN,
     /** A restarted gateway confirms leases before it has caught up. */
     EARLY_CONFIRMATION
 }

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.simulator;
 
-import static com.dinvale.modelpool.simulator.World.MILLISECOND;
 import static com.dinvale.modelpool.simulator.World.SECOND;
 
 import com.dinvale.modelpool.api.proto.Priority;
@@ -41,6 +40,14 @@ public record QuotaExperiment(
             new QuotaExperiment("two gateways", 2, Priority.STANDARD, 100, 25, 120, 5, 0.5, 0, 300),
             new QuotaExperiment("64 gateways, burst 10", 64, Priority.STANDARD, 20, 10, 18, 1, 0.2, 0, 40),
             new QuotaExperiment("40 gateways, twice the quota", 40, Priority.BULK, 20000, 5000, 40000, 1, 0.2, 0, 20),
+            new QuotaExperiment("40 gateways, 109%", 40, Priority.BULK, 55000, 13750, 60000, 1, 0, 0, 10),
+            new QuotaExperiment("40 gateways, 90%, skewed", 40, Priority.BULK, 20000, 5000, 18000, 1, 0.3, 0, 20),
+            new QuotaExperiment("40 gateways, 50%, burst 400", 40, Priority.STANDARD, 1600, 400, 800, 1, 0, 0, 60),
+            new QuotaExperiment("40 gateways, 90%, burst 400", 40, Priority.STANDARD, 1600, 400, 1440, 1, 0, 0, 60),
+            new QuotaExperiment("40 gateways, 20% on one", 40, Priority.STANDARD, 1600, 400, 320, 1, 1, 0, 60),
+            new QuotaExperiment("20%, burst 10", 4, Priority.STANDARD, 40, 10, 8, 1, 0.2, 0, 600),
+            new QuotaExperiment(
+                    "critical, 40 gateways, 83%", 40, Priority.CRITICAL, 36000, 9000, 30000, 1, 0.05, 0, 10),
             new QuotaExperiment("critical, 83%, skewed", 4, Priority.CRITICAL, 3600, 900, 3000, 1, 0.7, 0, 30),
             new QuotaExperiment("critical, twice the quota", 4, Priority.CRITICAL, 3600, 900, 7200, 1, 0.3, 0, 30));
 
@@ -98,12 +105,7 @@ public record QuotaExperiment(
 
     public Result runExperiment(long seed, long roundTripNanos) {
         World world = new World(seed, PlantedBug.NONE, null);
-        world.addNodes(gatewayCount, 0);
-        world.network.delayNanos = roundTripNanos / 2;
-        world.nodes.forEach(Node::startProcess);
-        world.log.startElections();
-        world.time.scheduleRepeating(100 * MILLISECOND, world.checker::checkPeriodically);
-        world.time.advanceBy(2 * SECOND);
+        world.startGateways(gatewayCount, roundTripNanos);
         Operator operator = new Operator(world);
         operator.applyPool(List.of(operator.createModel(MODEL, quotaRate, quotaBurst)
                 .setPriority(priority)
@@ -140,10 +142,8 @@ public record QuotaExperiment(
             throw new ViolationException("P1", "not every one of " + result.offeredCount + " requests has a decision");
         }
         for (GatewayNode gateway : world.gateways) {
-            result.waitedCount +=
-                    Objects.requireNonNull(gateway.getCoordinator()).getQuotas().getWaitedRequestCount();
-            result.messageCount +=
-                    Objects.requireNonNull(gateway.getCoordinator()).getQuotas().getSentEntryCount();
+            result.waitedCount += gateway.getQuotas().getWaitedRequestCount();
+            result.messageCount += gateway.getQuotas().getSentEntryCount();
         }
         return result;
     }

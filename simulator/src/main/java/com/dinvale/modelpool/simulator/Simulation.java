@@ -91,6 +91,9 @@ public final class Simulation {
             checkRecovery();
             checkRevocationTime();
             checkControllerOutage();
+        } else if (world.workers.isEmpty() && world.gateways.size() > 1 && world.drawChance(0.2)) {
+            world.time.advanceBy(7 * SECOND);
+            checkLightTraffic();
         }
     }
 
@@ -162,6 +165,34 @@ public final class Simulation {
         }
         requireCondition(
                 totalShare > 0.999, "P3", () -> "a part of the quotas has no gateway after the faults have ended");
+    }
+
+    /** P6 and P7: traffic far below a quota is admitted when another gateway fails, even the model's aggregator. */
+    private void checkLightTraffic() {
+        String model = "light";
+        int gatewayCount = world.gateways.size();
+        operator.applyPool(List.of(operator.createModel(model, 40 * gatewayCount, 10 * gatewayCount)
+                .build()));
+        world.time.advanceBy(SECOND);
+        GatewayNode aggregator = world.selectRandom(world.gateways);
+        GatewayNode failed = world.drawChance(0.75) ? aggregator : world.selectRandom(world.gateways);
+        List<GatewayNode> others = world.gateways.stream()
+                .filter(gateway -> !gateway.equals(failed))
+                .toList();
+        world.time.scheduleRepeating(
+                100 * MILLISECOND,
+                () -> others.forEach(gateway -> gateway.requestToken(
+                        model,
+                        granted -> requireCondition(
+                                granted,
+                                "P6",
+                                () -> gateway.id + " refuses a request at a quarter of its share of the quota"))));
+        world.time.advanceBy(SECOND + 50 * MILLISECOND);
+        sendRequests(aggregator, model, 7);
+        world.time.advanceBy(world.random.nextLong(SECOND, 2 * SECOND));
+        faults.faultCount++;
+        faults.injectNodeFault(failed);
+        world.time.advanceBy(3 * SECOND);
     }
 
     private void checkWorkerRevisions(long revision) {

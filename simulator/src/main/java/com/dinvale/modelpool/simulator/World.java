@@ -50,6 +50,16 @@ final class World {
         }
     }
 
+    /** Starts a pool without workers, and runs it until the gateways serve. */
+    void startGateways(int gatewayCount, long roundTripNanos) {
+        addNodes(gatewayCount, 0);
+        network.delayNanos = roundTripNanos / 2;
+        nodes.forEach(Node::startProcess);
+        log.startElections();
+        time.scheduleRepeating(100 * MILLISECOND, checker::checkPeriodically);
+        time.advanceBy(2 * SECOND);
+    }
+
     long getNanos() {
         return time.getNanos();
     }

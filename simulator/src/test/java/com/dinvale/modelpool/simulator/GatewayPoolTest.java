@@ -5,7 +5,6 @@ import static com.dinvale.modelpool.simulator.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.*;
-import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,13 +59,9 @@ class GatewayPoolTest {
                 .toList();
     }
 
-    private static QuotaManager getQuotas(GatewayNode gateway) {
-        return Objects.requireNonNull(gateway.getCoordinator()).getQuotas();
-    }
-
     private long countQuotaMessages() {
         return world.gateways.stream()
-                .mapToLong(gateway -> getQuotas(gateway).getSentEntryCount())
+                .mapToLong(gateway -> gateway.getQuotas().getSentEntryCount())
                 .sum();
     }
 
@@ -111,7 +106,7 @@ class GatewayPoolTest {
         world.time.advanceBy(60 * SECOND);
 
         assertThat(listRegisteredIds()).hasSize(3);
-        assertThat(getQuotas(world.gateways.getFirst()).getOwnShare()).isEqualTo(1.0 / 3);
+        assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1.0 / 3);
     }
 
     @Test
@@ -190,7 +185,7 @@ class GatewayPoolTest {
         world.time.advanceBy(500 * MILLISECOND);
 
         assertThat(world.gateways)
-                .map(gateway -> getQuotas(gateway).getOwnShare())
+                .map(gateway -> gateway.getQuotas().getOwnShare())
                 .containsExactly(0.0, 1.0 / 3, 1.0 / 3, 1.0 / 3);
     }
 

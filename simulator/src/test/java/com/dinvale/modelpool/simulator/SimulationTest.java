@@ -43,6 +43,7 @@ class SimulationTest {
         "EVICTED_PINNED_REPLICA, P6",
         "EARLY_SHARE_RAISE, P3",
         "UNEXPIRED_LOAN, P3",
+        "WHOLE_SHARE_LOAN, P6",
         "EARLY_CONFIRMATION, P5"
     })
     void plantedBugIsFound(PlantedBug bug, String promise) {

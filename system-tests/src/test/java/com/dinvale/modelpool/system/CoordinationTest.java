@@ -104,6 +104,42 @@ class CoordinationTest {
         }
     }
 
+    @Test
+    void pausedAggregatorCostsAModelFarBelowItsQuotaNothing() {
+        String model = "light";
+        String pool = """
+                models:
+                  - {name: %s, approved_digests: ["%s"], memory: 64MiB, quota: {rate: 3, burst: 300}, reserve: {replicas: 1}}
+                """.formatted(model, cluster.pushModel(model, 1, 0));
+        GATEWAYS.forEach(gateway -> TestCluster.waitUntil(
+                "a third of the quotas at " + gateway,
+                () -> cluster.readMetric(gateway, "modelpool_gateway_quota_share") > 0.3));
+        TestCluster.waitUntil("an acknowledged change", () -> cluster.applyPool(pool) > 0);
+        cluster.waitForReplicas(model, 1);
+        GATEWAYS.forEach(gateway -> TestCluster.waitUntil(
+                "a result from " + gateway,
+                () -> cluster.sendInference(gateway, model, "input").statusCode() == 200));
+        // More than a quarter of gateway-0's 100 tokens, which makes it the aggregator.
+        assertAdmitted("gateway-0", model, 45);
+        assertThat(cluster.readMetric("gateway-0", "modelpool_gateway_quota_aggregated_models"))
+                .isPositive();
+
+        cluster.getProcesses().pauseNode("gateway-0");
+        try {
+            assertAdmitted("gateway-1", model, 20);
+            assertAdmitted("gateway-2", model, 20);
+        } finally {
+            cluster.getProcesses().resumeNode("gateway-0");
+        }
+    }
+
+    private void assertAdmitted(String gateway, String model, int requestCount) {
+        for (int index = 0; index < requestCount; index++) {
+            HttpResponse<String> reply = cluster.sendInference(gateway, model, "input");
+            assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+        }
+    }
+
     private void sendRequests(String gateway, AtomicBoolean running, Queue<long[]> admissions) {
         while (running.get()) {
             long sendNanos = System.nanoTime();

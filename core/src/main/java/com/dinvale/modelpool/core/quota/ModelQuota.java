@@ -3,11 +3,8 @@ package com.dinvale.modelpool.core.quota;
 import com.dinvale.modelpool.api.proto.*;
 import org.jspecify.annotations.Nullable;
 
-/** One model's quota at one gateway: its bucket, which holds the own share unless that is lent, and borrowed ones. */
+/** One model's quota at one gateway: its bucket, which holds the own share, less what is lent, plus what is borrowed. */
 final class ModelQuota {
-    /** A share is aggregated when it is this fraction short, so that few tokens overflow at the other gateways first. */
-    private static final double AGGREGATION_DEFICIT = 0.25;
-
     private final QuotaManager manager;
     private final TokenBucket bucket = new TokenBucket();
 
@@ -15,16 +12,23 @@ final class ModelQuota {
     private final TokenBucket ceiling = new TokenBucket();
 
     private final TokenBorrower borrower;
+    private final AggregatorElection election;
+    private final DemandMeter localDemand = new DemandMeter();
     private ModelPolicy policy;
+
+    /** At most one of this and {@link #loan} exists. */
     private @Nullable ShareAggregate aggregate;
-    private @Nullable PeerSession lentTo;
-    private long lentAggregateId;
+
+    private @Nullable ShareLoan loan;
+    private boolean closed;
     private double share;
 
     ModelQuota(QuotaManager manager, ModelPolicy policy, boolean startFull, long nowNanos) {
         this.manager = manager;
         this.policy = policy;
         borrower = new TokenBorrower(manager, this);
+        election = new AggregatorElection(manager, this);
+        localDemand.setPolicy(policy);
         updateShare(nowNanos);
         ceiling.addTokens(getBurst(), nowNanos);
         bucket.addTokens(startFull ? getBurst() : 0, nowNanos);
@@ -46,12 +50,18 @@ final class ModelQuota {
         return policy.getPriority() == Priority.CRITICAL;
     }
 
+    DemandMeter getLocalDemand() {
+        return localDemand;
+    }
+
     void setPolicy(ModelPolicy newPolicy, long nowNanos) {
         policy = newPolicy;
+        localDemand.setPolicy(policy);
         updateShare(nowNanos);
     }
 
     void close() {
+        closed = true;
         borrower.close();
     }
 
@@ -60,26 +70,31 @@ final class ModelQuota {
             callback.onTokenDenied(ceiling.getEmptyNanos(nowNanos));
             return;
         }
-        // Under sustained overload, the aggregator's own clients get their tokens like the others, or they would get
-        // all.
-        boolean direct = aggregate == null || !aggregate.isOverloaded();
-        if (direct && !borrower.hasWaiters() && bucket.takeTokens(1, nowNanos) == 1) {
+        localDemand.recordRequests(1, nowNanos);
+        boolean direct = aggregate == null || aggregate.servesLocalRequestsFirst();
+        boolean prefetching = prefetchesEarly() && bucket.getTokens(nowNanos) < 1 + bucket.getCapacity() / 2;
+        if (prefetching && borrower.takePrefetchedToken(nowNanos)) {
+            grantToken(callback, nowNanos);
+        } else if (direct && (aggregate == null || !borrower.hasWaiters()) && bucket.takeTokens(1, nowNanos) == 1) {
             if (aggregate != null) {
                 aggregate.recordLocalRequest(true, nowNanos);
-            } else if (bucket.getTokens(nowNanos) + 1 < bucket.getCapacity() * (1 - AGGREGATION_DEFICIT)) {
-                borrower.requestAggregation(nowNanos);
+            } else if (loan == null && bucket.isShort(nowNanos)) {
+                requestAggregation(nowNanos);
             }
             grantToken(callback, nowNanos);
         } else if (isCritical() && manager.isDegraded(nowNanos)) {
             grantToken(callback, nowNanos);
         } else if (aggregate == null
                 ? manager.getSessions().isEmpty()
-                : direct && aggregate.isComplete() && !borrower.hasWaiters()) {
+                : direct && aggregate.hasAllShares() && !borrower.hasWaiters()) {
             if (aggregate != null) {
                 aggregate.recordLocalRequest(false, nowNanos);
             }
             denyToken(callback, bucket.getEmptyNanos(nowNanos));
         } else {
+            if (!prefetching) {
+                borrower.recordAttempt(nowNanos);
+            }
             borrower.acquireToken(callback, nowNanos);
         }
     }
@@ -97,29 +112,52 @@ final class ModelQuota {
                 Math.min(emptyNanos, (long) Math.min(TokenBucket.MAX_WAIT_NANOS, 1e9 / policy.getQuotaRate())));
     }
 
+    boolean hasAggregator() {
+        return aggregate != null || loan != null;
+    }
+
     /** Returns the gateway to ask for tokens; null stands for this one. */
     @Nullable
-    PeerSession findAggregator(long nowNanos) {
-        if (aggregate != null) {
-            return null;
+    PeerSession getAggregator() {
+        return loan == null ? null : loan.aggregator;
+    }
+
+    boolean prefetchesEarly() {
+        return loan != null && loan.prefetchesEarly();
+    }
+
+    void requestAggregation(long nowNanos) {
+        if (!manager.getSessions().isEmpty()) {
+            election.startCandidacy(nowNanos);
         }
-        return lentTo != null ? lentTo : manager.selectAggregator(getName(), nowNanos);
+    }
+
+    /** Makes this gateway the aggregator, unless it knows one. */
+    void startAggregate(long nowNanos) {
+        if (!hasAggregator() && !closed && manager.canAggregate()) {
+            aggregate = new ShareAggregate(manager, this, bucket, nowNanos);
+            manager.addAggregatedModel(this);
+            aggregate.collectShares(borrower.hasWaiters(), nowNanos);
+            borrower.scheduleRequest(nowNanos);
+        }
+    }
+
+    /** Whether the aggregator holds nothing of this gateway's share, so that another can replace it at once. */
+    boolean canLeaveAggregator() {
+        return loan != null && loan.getLentFraction() == 0;
     }
 
     void onEntry(PeerSession peer, QuotaEntry entry, long nowNanos) {
         switch (entry.getBodyCase()) {
+            case CANDIDACY -> {
+                if (!hasAggregator()) {
+                    election.onCandidacy(peer, nowNanos);
+                }
+            }
+            case NOMINATION -> startAggregate(nowNanos);
             case SHARE_REQUEST -> onShareRequest(peer, entry.getShareRequest(), nowNanos);
-            case SHARE_LOAN -> {
-                if (aggregate != null) {
-                    aggregate.addLoan(peer, entry.getShareLoan(), nowNanos);
-                }
-            }
-            case SHARE_RETURN -> {
-                if (peer.equals(lentTo) && entry.getShareReturn().getAggregateId() == lentAggregateId) {
-                    reclaimShare(peer, nowNanos);
-                    bucket.addTokens(entry.getShareReturn().getTokens(), nowNanos);
-                }
-            }
+            case SHARE_OFFER -> onShareOffer(peer, entry.getShareOffer(), nowNanos);
+            case SHARE_RECEIPT -> onShareReceipt(peer, entry.getShareReceipt(), nowNanos);
             case TOKEN_REQUEST -> onTokenRequest(peer, entry.getTokenRequest(), nowNanos);
             case TOKEN_REPLY -> {
                 if (entry.getTokenReply().getNotAggregating()) {
@@ -131,33 +169,56 @@ final class ModelQuota {
         }
     }
 
-    private void onShareRequest(PeerSession peer, long aggregateId, long nowNanos) {
+    private void onShareRequest(PeerSession peer, ShareRequest request, long nowNanos) {
         if (aggregate != null) {
-            if (QuotaManager.computeRank(getName(), peer.gatewayId)
-                    > QuotaManager.computeRank(getName(), manager.getGatewayId())) {
-                aggregate.startClosing();
+            aggregate.onRivalAggregator(QuotaManager.computeRank(getName(), peer.gatewayId)
+                    > QuotaManager.computeRank(getName(), manager.getGatewayId()));
+            return;
+        }
+        if (loan != null && !loan.aggregator.equals(peer)) {
+            // If the loan's aggregate has closed and its receipt was lost, this gets another receipt.
+            loan.repeatOffer();
+        } else if (manager.canLend(nowNanos)) {
+            if (loan == null || loan.getAggregateId() != request.getAggregateId()) {
+                loan = new ShareLoan(manager, this, bucket, peer, request);
+                manager.addLentModel(this);
+                updateShare(nowNanos);
             }
-        } else if ((lentTo == null || lentTo.equals(peer)) && manager.canLend(nowNanos)) {
-            double tokens = Math.max(0, bucket.getTokens(nowNanos));
-            lentTo = peer;
-            lentAggregateId = aggregateId;
-            updateShare(nowNanos);
+            loan.onRequest(request, nowNanos);
+            borrower.scheduleRequest(nowNanos);
+        }
+    }
+
+    private void onShareOffer(PeerSession peer, ShareTransfer offer, long nowNanos) {
+        if (aggregate != null && aggregate.getAggregateId() == offer.getAggregateId()) {
+            aggregate.onOffer(peer, offer, nowNanos);
+        } else {
             sendEntry(
                     peer,
                     QuotaEntry.newBuilder()
-                            .setShareLoan(ShareTransfer.newBuilder()
-                                    .setAggregateId(aggregateId)
-                                    .setTokens(tokens)));
+                            .setShareReceipt(ShareReceipt.newBuilder()
+                                    .setAggregateId(offer.getAggregateId())
+                                    .setClosed(true)));
         }
+    }
+
+    private void onShareReceipt(PeerSession peer, ShareReceipt receipt, long nowNanos) {
+        if (loan != null && loan.aggregator.equals(peer) && loan.getAggregateId() == receipt.getAggregateId()) {
+            loan.onReceipt(receipt, nowNanos);
+            if (receipt.getClosed()) {
+                loan = null;
+            }
+            borrower.grantWaitersLocally(nowNanos);
+        }
+    }
+
+    /** Takes a token for a waiting request from the own share, which has refilled or been returned meanwhile. */
+    boolean takeOwnToken(long nowNanos) {
+        return aggregate == null && bucket.takeTokens(1, nowNanos) == 1;
     }
 
     /** Handles a request from {@code peer}, or from this gateway if that is null. */
     void onTokenRequest(@Nullable PeerSession peer, TokenRequest request, long nowNanos) {
-        if (aggregate == null && lentTo == null && manager.canAggregate()) {
-            aggregate = new ShareAggregate(manager, this, bucket, nowNanos);
-            manager.addAggregatedModel(this);
-            aggregate.requestShares(nowNanos);
-        }
         if (aggregate != null) {
             aggregate.onTokenRequest(peer, request, nowNanos);
         } else if (request.getRequestId() != 0) {
@@ -193,9 +254,17 @@ final class ModelQuota {
         return aggregate != null;
     }
 
+    /** Returns whether the loan still exists. */
+    boolean maintainLoan(long nowNanos) {
+        if (loan != null) {
+            loan.adjustLoan(nowNanos);
+        }
+        return loan != null;
+    }
+
     void reclaimShare(PeerSession peer, long nowNanos) {
-        if (peer.equals(lentTo)) {
-            lentTo = null;
+        if (loan != null && loan.aggregator.equals(peer)) {
+            loan = null;
             updateShare(nowNanos);
         }
     }
@@ -211,7 +280,8 @@ final class ModelQuota {
     }
 
     void updateShare(long nowNanos) {
-        share = lentTo != null ? 0 : manager.getOwnShare() + (aggregate == null ? 0 : aggregate.getBorrowedShare());
+        share = manager.getOwnShare() * (loan == null ? 1 : 1 - loan.getLentFraction())
+                + (aggregate == null ? 0 : aggregate.getBorrowedShare());
         ceiling.setLimits(policy.getQuotaRate(), getBurst(), nowNanos);
         updateCapacity(nowNanos);
     }

@@ -24,12 +24,25 @@ final class PeerSession {
 
     boolean canAggregate;
 
+    /** Smoothed, and including the time that messages wait for either gateway's event loop. */
+    long roundTripNanos;
+
     /** The peer has restarted or the session has timed out; no more messages pass. */
     boolean detached;
 
     PeerSession(String gatewayId, long sessionId) {
         this.gatewayId = gatewayId;
         this.sessionId = sessionId;
+    }
+
+    void recordRoundTrip(long sampleNanos) {
+        // A message that waited out a pause says little about the next one.
+        long limitNanos = 2 * roundTripNanos + QuotaTiming.DISTANT_ROUND_TRIP_NANOS;
+        roundTripNanos += (Math.clamp(sampleNanos, 0, limitNanos) - roundTripNanos) / 8;
+    }
+
+    boolean isDistant() {
+        return roundTripNanos > QuotaTiming.DISTANT_ROUND_TRIP_NANOS;
     }
 
     boolean isInContact(long nowNanos) {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One gateway's part of the pool-wide quotas.
  *
- * <p>Each gateway owns an equal share of every quota, and admits from it without messages. When a share runs low, all
- * gateways lend theirs to one <em>aggregator</em>, which then holds the model's whole bucket and grants tokens. A share is
- * in one bucket at a time, and granted tokens count against the capacity until they are spent, so the admissions in any
+ * <p>Each gateway owns an equal share of every quota, and admits from it without messages. A gateway whose share runs low
+ * becomes the model's <em>aggregator</em>: the others lend it parts of their shares, and it grants them tokens. Each part
+ * is in one bucket at a time, and granted tokens count against the capacity until they are spent, so the admissions in any
  * interval stay within those of one central bucket. A loan expires when heartbeats stop.
  */
 public final class QuotaManager {
@@ -25,6 +25,9 @@ public final class QuotaManager {
     /** Heartbeats and ticks come every 100 ms, so a longer gap is a stall, during which tokens overflow unused. */
     private static final long STALL_NANOS = 200_000_000;
 
+    /** With more peers, an aggregator cannot afford a message for each of their requests. */
+    private static final int MAX_PEERS_OF_SMALL_POOL = 7;
+
     private final String gatewayId;
     private final Scheduler clock;
     private final LongSupplier leaseExpiryNanos;
@@ -32,6 +35,7 @@ public final class QuotaManager {
     private final ShareTable shares = new ShareTable();
     private final Map<String, ModelQuota> models = new LinkedHashMap<>();
     private final Set<ModelQuota> aggregatedModels = new LinkedHashSet<>();
+    private final Set<ModelQuota> lentModels = new LinkedHashSet<>();
     private final Map<String, PeerSession> sessions = new LinkedHashMap<>();
     private final List<PeerSession> restartedSessions = new ArrayList<>();
     private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
@@ -47,6 +51,7 @@ public final class QuotaManager {
     private long nextExpiryNanos = Long.MAX_VALUE;
     private long degradedUntilNanos;
     private long lastTickNanos;
+    private long maxRoundTripNanos;
     private long lastId;
     private long sentEntryCount;
     private long waitedRequestCount;
@@ -115,6 +120,7 @@ public final class QuotaManager {
         for (ModelQuota model : removed) {
             models.remove(model.getName());
             aggregatedModels.remove(model);
+            lentModels.remove(model);
             model.close();
         }
         for (ModelPolicy modelPolicy : policy.getModelsList()) {
@@ -157,7 +163,9 @@ public final class QuotaManager {
             applyShares(nowNanos);
         }
         double reachableShare = ownShare;
+        maxRoundTripNanos = 0;
         for (PeerSession session : sessions.values()) {
+            maxRoundTripNanos = Math.max(maxRoundTripNanos, session.roundTripNanos);
             reachableShare += nowNanos - session.lastHeardNanos < STALL_NANOS ? session.share : 0;
         }
         if (reachableShare < 0.999 || nowNanos - lastTickNanos > STALL_NANOS) {
@@ -165,6 +173,7 @@ public final class QuotaManager {
         }
         lastTickNanos = nowNanos;
         aggregatedModels.removeIf(model -> !model.maintainAggregate(nowNanos));
+        lentModels.removeIf(model -> !model.maintainLoan(nowNanos));
     }
 
     public void onPeerRestarted(String peerId) {
@@ -186,6 +195,9 @@ public final class QuotaManager {
         session.lastHeardNanos = nowNanos;
         session.peerClockNanos = peerClockNanos;
         session.canAggregate = batch.getCanAggregate();
+        if (batch.getLoanStartNanos() != 0) {
+            session.recordRoundTrip(nowNanos - batch.getLoanStartNanos() - batch.getEchoDelayNanos());
+        }
         if (session.peerSessionId != batch.getSessionId()) {
             session.peerSessionId = batch.getSessionId();
             dropLoans(session, nowNanos);
@@ -207,6 +219,7 @@ public final class QuotaManager {
         if (session != null) {
             batch.setSessionId(session.sessionId)
                     .setLoanStartNanos(session.peerClockNanos)
+                    .setEchoDelayNanos(clock.getNanos() - session.lastHeardNanos)
                     .addAllEntries(session.outbox);
             session.outbox.clear();
         }
@@ -238,7 +251,7 @@ public final class QuotaManager {
         }
         session.detached = true;
         dropLoans(session, nowNanos);
-        models.values().forEach(model -> model.reclaimShare(session, nowNanos));
+        lentModels.forEach(model -> model.reclaimShare(session, nowNanos));
         return true;
     }
 
@@ -278,6 +291,14 @@ public final class QuotaManager {
         return sessions.values();
     }
 
+    boolean isLargePool() {
+        return sessions.size() > MAX_PEERS_OF_SMALL_POOL;
+    }
+
+    long getMaxRoundTripNanos() {
+        return maxRoundTripNanos;
+    }
+
     long createId() {
         return ++lastId;
     }
@@ -303,6 +324,10 @@ public final class QuotaManager {
         aggregatedModels.add(model);
     }
 
+    void addLentModel(ModelQuota model) {
+        lentModels.add(model);
+    }
+
     void maintainAggregate(ModelQuota model) {
         if (aggregatedModels.contains(model) && !model.maintainAggregate(expireShares())) {
             aggregatedModels.remove(model);
@@ -315,7 +340,7 @@ public final class QuotaManager {
 
     /** Returns the gateway with the highest rendezvous hash for the model; null stands for this one. */
     @Nullable
-    PeerSession selectAggregator(String modelName, long nowNanos) {
+    PeerSession selectArbiter(String modelName, long nowNanos) {
         PeerSession best = null;
         long bestRank = canAggregate() ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
         for (PeerSession session : sessions.values()) {

@@ -10,7 +10,9 @@ final class ShareAggregate {
     private static final long OVERLOAD_WINDOW_NANOS = 100_000_000;
     private static final int SUSTAINED_WINDOW_COUNT = 10;
     private static final int MIN_OVERLOAD_REFUSALS = 20;
-    private static final long REVIEW_NANOS = 10_000_000_000L;
+
+    /** While the aggregator's own clients take every token, a gateway with its own share asks only this often. */
+    private static final long DEPLETED_BACKOFF_NANOS = 50_000_000;
 
     /** The tokens of one requester. */
     private static final class Account {
@@ -18,8 +20,10 @@ final class ShareAggregate {
         int escrowCount;
 
         long escrowExpiryNanos;
-        long grantedInReview;
         long lastWindowIndex = -1;
+
+        /** A request that arrives before this time was sent before the requester got a large part of its loan back. */
+        long returnInFlightUntilNanos;
 
         @Nullable
         TokenRequest deferredRequest;
@@ -28,16 +32,15 @@ final class ShareAggregate {
     private final QuotaManager manager;
     private final ModelQuota model;
     private final TokenBucket bucket;
-    private final long aggregateId;
-    private final Set<PeerSession> lenders = new LinkedHashSet<>();
+    private final BorrowedShares loans;
+    private final PressureController pressure;
     private final Map<PeerSession, Account> accounts = new LinkedHashMap<>();
     private final Account localAccount = new Account();
     private int escrowCount;
-    private boolean collecting = true;
+    private boolean collecting;
     private boolean closing;
-    private long reviewNanos;
-    private boolean ranLow;
-    private long lastRequestNanos;
+    private boolean hasPartialLoans;
+    private long lastLocalRefusalNanos;
 
     private long windowIndex;
     private long windowGrantCount;
@@ -50,9 +53,12 @@ final class ShareAggregate {
         this.manager = manager;
         this.model = model;
         this.bucket = bucket;
-        aggregateId = manager.createId();
-        reviewNanos = nowNanos + REVIEW_NANOS;
-        manager.getClock().schedule(COLLECTION_TIMEOUT_NANOS, () -> finishCollection(manager.expireShares()));
+        loans = new BorrowedShares(manager, model, bucket);
+        pressure = new PressureController(manager, model, bucket, loans, nowNanos);
+    }
+
+    long getAggregateId() {
+        return loans.getRequest().getAggregateId();
     }
 
     int getEscrowCount() {
@@ -60,53 +66,70 @@ final class ShareAggregate {
     }
 
     double getBorrowedShare() {
-        double share = 0;
-        for (PeerSession lender : lenders) {
-            share += lender.share;
-        }
-        return share;
+        return loans.getShare();
     }
 
-    /** Whether the first loans have arrived and the shares are not about to go back. */
-    boolean isComplete() {
-        return !collecting && !closing;
+    /** Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. */
+    boolean hasAllShares() {
+        return pressure.isRaised() && !collecting && !closing;
     }
 
-    boolean isOverloaded() {
+    /** Under sustained overload the aggregator's own clients would get every token, unless the others keep a share. */
+    boolean servesLocalRequestsFirst() {
+        return !isOverloaded() || hasPartialLoans;
+    }
+
+    private boolean isOverloaded() {
         return overloadedWindowCount >= SUSTAINED_WINDOW_COUNT;
     }
 
     /** Stops granting. The shares go back as soon as the granted tokens are accounted for. */
-    void startClosing() {
+    private void startClosing() {
         closing = true;
         if (escrowCount == 0) {
             manager.getClock().schedule(0, () -> manager.maintainAggregate(model));
         }
     }
 
-    boolean removeLender(PeerSession lender) {
-        return lenders.remove(lender);
-    }
-
-    void requestShares(long nowNanos) {
-        for (PeerSession peer : manager.getSessions()) {
-            if (peer.isInContact(nowNanos) && !lenders.contains(peer)) {
-                model.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(aggregateId));
-            }
+    void onRivalAggregator(boolean hasHigherRank) {
+        if (hasHigherRank) {
+            startClosing();
+        } else {
+            loans.discardAnswers();
         }
     }
 
-    void addLoan(PeerSession lender, ShareTransfer loan, long nowNanos) {
-        if (loan.getAggregateId() == aggregateId && lenders.add(lender)) {
-            model.updateShare(nowNanos);
-            bucket.addTokens(Math.min(loan.getTokens(), model.getBurst() * lender.share), nowNanos);
-            if (collecting
-                    && manager.getSessions().stream()
-                            .allMatch(peer -> lenders.contains(peer) || !peer.isInContact(nowNanos))) {
-                finishCollection(nowNanos);
-            } else if (collecting) {
-                answerDeferredRequests(nowNanos);
+    boolean removeLender(PeerSession lender) {
+        return loans.removeLender(lender);
+    }
+
+    /** Requests more shares. Until they arrive, token requests that the bucket cannot cover are deferred. */
+    void collectShares(boolean exhausted, long nowNanos) {
+        if (pressure.isRaised() || closing || (collecting && !exhausted)) {
+            return;
+        }
+        collecting = true;
+        manager.getClock()
+                .schedule(pressure.raisePressure(exhausted, nowNanos), () -> manager.maintainAggregate(model));
+        long round = loans.getRequest().getRound();
+        manager.getClock().schedule(COLLECTION_TIMEOUT_NANOS + manager.getMaxRoundTripNanos(), () -> {
+            if (collecting && round == loans.getRequest().getRound()) {
+                finishCollection(manager.expireShares());
             }
+        });
+    }
+
+    void onOffer(PeerSession lender, ShareTransfer offer, long nowNanos) {
+        int previousUnits = loans.getUnits(lender);
+        loans.onOffer(lender, offer, escrowCount, nowNanos);
+        if (loans.getUnits(lender) < previousUnits && !pressure.isRaised()) {
+            getAccount(lender).returnInFlightUntilNanos = nowNanos + lender.roundTripNanos * 5 / 4;
+        }
+        hasPartialLoans = loans.hasPartialLoans();
+        if (collecting && loans.isAnswered(nowNanos)) {
+            finishCollection(nowNanos);
+        } else if (collecting) {
+            answerDeferredRequests(nowNanos);
         }
     }
 
@@ -127,14 +150,20 @@ final class ShareAggregate {
         }
     }
 
+    private Account getAccount(@Nullable PeerSession peer) {
+        return peer == null ? localAccount : accounts.computeIfAbsent(peer, _ -> new Account());
+    }
+
     void onTokenRequest(@Nullable PeerSession peer, TokenRequest request, long nowNanos) {
-        Account account = peer == null ? localAccount : accounts.computeIfAbsent(peer, key -> new Account());
+        Account account = getAccount(peer);
         account.deferredRequest = null;
-        if (collecting
-                && request.getRequestId() != 0
-                && request.getWaitingCount() + request.getDebtCount() > bucket.getTokens(nowNanos)) {
-            account.deferredRequest = request;
-            return;
+        boolean askAgain = closing || nowNanos < account.returnInFlightUntilNanos;
+        if (!askAgain && request.getWaitingCount() + request.getDebtCount() > Math.max(0, bucket.getTokens(nowNanos))) {
+            collectShares(true, nowNanos);
+            if (collecting) {
+                account.deferredRequest = request;
+                return;
+            }
         }
         int heldCount = Math.min(request.getHeldCount(), account.escrowCount);
         int refundCount = Math.min(request.getRefundCount(), account.escrowCount - heldCount);
@@ -148,7 +177,7 @@ final class ShareAggregate {
         if (request.getRequestId() == 0) {
             return;
         }
-        if (closing) {
+        if (askAgain) {
             model.sendReply(
                     peer,
                     TokenReply.newBuilder()
@@ -161,11 +190,18 @@ final class ShareAggregate {
         }
 
         int grantedCount = bucket.takeTokens(request.getWaitingCount(), nowNanos);
-        grantedCount += bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(nowNanos)), nowNanos);
+        grantedCount +=
+                bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(peer, nowNanos)), nowNanos);
         setEscrow(account, heldCount + grantedCount, nowNanos);
         account.escrowExpiryNanos = nowNanos + QuotaTiming.ESCROW_NANOS;
 
         boolean inDebt = bucket.getTokens(nowNanos) < 0;
+        // Prefetched tokens count as demand when they are granted, so those that come back unspent are subtracted.
+        pressure.recordDemand(
+                Math.max(0, grantedCount - refundCount) + request.getDebtCount(),
+                peer != null,
+                hasAllShares(),
+                nowNanos);
         recordDemand(
                 account,
                 grantedCount + (inDebt ? 0 : request.getDebtCount()),
@@ -179,15 +215,27 @@ final class ShareAggregate {
                         .setRequestId(request.getRequestId())
                         .setGrantedCount(grantedCount)
                         .setExpiredCount(request.getHeldCount() - heldCount)
-                        .setEmptyNanos(bucket.getEmptyNanos(nowNanos))
+                        .setEmptyNanos(getEmptyNanos(nowNanos))
                         .setOverloaded(isOverloaded())
                         .build(),
                 nowNanos);
     }
 
-    /** Under overload, requesters get equal parts. Otherwise half of the bucket is kept for requests that wait. */
-    private int getPrefetchLimit(long nowNanos) {
+    private long getEmptyNanos(long nowNanos) {
+        boolean takenLocally =
+                hasPartialLoans && hasAllShares() && nowNanos - lastLocalRefusalNanos < DEPLETED_BACKOFF_NANOS;
+        return Math.max(bucket.getEmptyNanos(nowNanos), takenLocally ? DEPLETED_BACKOFF_NANOS : 0);
+    }
+
+    /**
+     * Under overload, requesters get equal parts. Otherwise half of the bucket is kept for requests that wait, unless the
+     * requester is too distant for that.
+     */
+    private int getPrefetchLimit(@Nullable PeerSession peer, long nowNanos) {
         double tokens = bucket.getTokens(nowNanos);
+        if (peer != null && peer.isDistant()) {
+            return (int) tokens;
+        }
         double surplus = tokens - model.getBurst() * model.getShare() / 2;
         return (int)
                 (isOverloaded()
@@ -204,6 +252,8 @@ final class ShareAggregate {
     }
 
     void recordLocalRequest(boolean granted, long nowNanos) {
+        pressure.recordDemand(1, false, hasAllShares(), nowNanos);
+        lastLocalRefusalNanos = granted ? lastLocalRefusalNanos : nowNanos;
         recordDemand(localAccount, granted ? 1 : 0, granted ? 0 : 1, nowNanos);
     }
 
@@ -226,30 +276,22 @@ final class ShareAggregate {
         }
         windowGrantCount += grantedCount;
         windowRefusalCount += refusedCount;
-        account.grantedInReview += grantedCount;
-        lastRequestNanos = nowNanos;
-        ranLow |= bucket.getTokens(nowNanos) + 1 < model.getBurst() * model.getShare() / 2;
+        if (bucket.isShort(nowNanos)) {
+            collectShares(false, nowNanos);
+        }
     }
 
-    /** Expires escrow, asks for missing shares and gives the shares back when due. Returns false after that. */
+    /** Expires escrow, adjusts the loans and ends them when due. Returns false after that. */
     boolean maintainLoans(long nowNanos) {
         expireEscrow(localAccount, nowNanos);
         accounts.values().forEach(account -> expireEscrow(account, nowNanos));
         accounts.entrySet().removeIf(entry -> entry.getKey().detached && entry.getValue().escrowCount == 0);
-        closing |= !manager.canAggregate();
-        if (!closing && nowNanos >= reviewNanos && escrowCount == 0 && canServeLocally(nowNanos)) {
-            closing = true;
-        } else if (nowNanos >= reviewNanos + (escrowCount == 0 ? 0 : REVIEW_NANOS / 2)) {
-            reviewNanos = nowNanos + REVIEW_NANOS;
-            ranLow = false;
-            localAccount.grantedInReview = 0;
-            accounts.values().forEach(account -> account.grantedInReview = 0);
-        }
-        if (!closing) {
-            requestShares(nowNanos);
+        closing |= !manager.canAggregate() || (escrowCount == 0 && pressure.isIdle(nowNanos));
+        if (!closing && !collecting) {
+            pressure.updatePressure(nowNanos);
         }
         if (closing && escrowCount == 0 && !collecting) {
-            returnShares(nowNanos);
+            loans.returnShares(nowNanos);
             return false;
         }
         return true;
@@ -258,34 +300,6 @@ final class ShareAggregate {
     private void expireEscrow(Account account, long nowNanos) {
         if (nowNanos >= account.escrowExpiryNanos) {
             setEscrow(account, 0, nowNanos);
-        }
-    }
-
-    /** Whether the model is idle, or no gateway needs more than half of its own share. */
-    private boolean canServeLocally(long nowNanos) {
-        double equalShare = 1.0 / (lenders.size() + 1);
-        long maxGrantedCount = localAccount.grantedInReview;
-        for (Account account : accounts.values()) {
-            maxGrantedCount = Math.max(maxGrantedCount, account.grantedInReview);
-        }
-        return nowNanos - lastRequestNanos > REVIEW_NANOS
-                ? bucket.getTokens(nowNanos) + 0.5 >= bucket.getCapacity()
-                : !ranLow
-                        && model.getBurst() * equalShare >= 2
-                        && maxGrantedCount < model.getPolicy().getQuotaRate() * equalShare * (REVIEW_NANOS / 1e9) / 2;
-    }
-
-    private void returnShares(long nowNanos) {
-        double tokensPerShare = model.getShare() == 0 ? 0 : Math.max(0, bucket.getTokens(nowNanos)) / model.getShare();
-        for (PeerSession lender : lenders) {
-            double tokens = tokensPerShare * lender.share;
-            bucket.addTokens(-tokens, nowNanos);
-            model.sendEntry(
-                    lender,
-                    QuotaEntry.newBuilder()
-                            .setShareReturn(ShareTransfer.newBuilder()
-                                    .setAggregateId(aggregateId)
-                                    .setTokens(tokens)));
         }
     }
 }

@@ -13,22 +13,30 @@ import org.jspecify.annotations.Nullable;
  * request is otherwise admitted at once, and charged afterwards.
  */
 final class TokenBorrower {
-    private static final long REQUEST_INTERVAL_NANOS = 500_000;
+    /** For requests that wait, the interval is a quarter of this. */
     private static final long PREFETCH_INTERVAL_NANOS = 2_000_000;
+
     private static final long DEMAND_WINDOW_NANOS = 10_000_000;
     private static final int MIN_PREFETCH_COUNT = 4;
     private static final long IDLE_NANOS = 20_000_000;
     private static final long REPLY_TIMEOUT_NANOS = 250_000_000;
 
-    /** A refusal must be quick, also when the aggregator has died or stalls. */
-    private static final long WAIT_TIMEOUT_NANOS = 60_000_000;
+    /** In a large pool, the interval grows by this much with each peer, which bounds an aggregator's total load. */
+    private static final long INTERVAL_PER_PEER_NANOS = 1_000_000;
+
+    private static final long MAX_INTERVAL_NANOS = 40_000_000;
+
+    /** Leaves the waiters time for an election, if the aggregator can be replaced. */
+    private static final long FAILOVER_TIMEOUT_NANOS = 25_000_000;
 
     private static final long MAX_EMPTY_NANOS = 100_000_000;
     private static final int MAX_WAITERS = 8192;
 
+    private record Waiter(TokenCallback callback, long expiryNanos) {}
+
     private final QuotaManager manager;
     private final ModelQuota model;
-    private final Queue<TokenCallback> waiters = new ArrayDeque<>(1);
+    private final Queue<Waiter> waiters = new ArrayDeque<>(1);
     private @Nullable PeerSession aggregator;
     private Scheduler.@Nullable Timer timer;
     private long timerNanos;
@@ -39,7 +47,6 @@ final class TokenBorrower {
 
     private long requestNanos;
     private int requestedWaiterCount;
-    private long firstWaitNanos;
     private int tokenCount;
     private long tokenExpiryNanos;
 
@@ -50,10 +57,9 @@ final class TokenBorrower {
     private int refusedCount;
     private long emptyUntilNanos;
     private long overloadedUntilNanos;
-    private long nextHintNanos;
     private long lastAttemptNanos;
     private int attemptsSinceRequest;
-    private long windowIndex;
+    private long windowStartNanos;
     private int windowAttemptCount;
     private int previousWindowAttemptCount;
 
@@ -71,19 +77,17 @@ final class TokenBorrower {
         denyWaiters(waiters.size());
     }
 
-    /** Tells the aggregator that the local share runs low. */
-    void requestAggregation(long nowNanos) {
-        if (nowNanos >= nextHintNanos
-                && requestId == 0
-                && !unsettled
-                && !manager.getSessions().isEmpty()) {
-            nextHintNanos = nowNanos + REPLY_TIMEOUT_NANOS;
-            deliverRequest(model.findAggregator(nowNanos), TokenRequest.getDefaultInstance(), nowNanos);
-        }
+    /** Counts an attempt, and takes a token if one is at hand. */
+    boolean takePrefetchedToken(long nowNanos) {
+        recordAttempt(nowNanos);
+        boolean granted = tokenCount > 0 && nowNanos < tokenExpiryNanos;
+        tokenCount -= granted ? 1 : 0;
+        scheduleRequest(nowNanos);
+        return granted;
     }
 
+    /** Decides a request whose attempt has been recorded. */
     void acquireToken(TokenCallback callback, long nowNanos) {
-        recordAttempt(nowNanos);
         boolean granted = tokenCount > 0 && nowNanos < tokenExpiryNanos;
         boolean refused = !granted && (nowNanos < emptyUntilNanos || nowNanos < overloadedUntilNanos);
         if (granted) {
@@ -98,16 +102,15 @@ final class TokenBorrower {
                 manager.markDegraded(nowNanos);
             }
         } else if (!refused) {
-            PeerSession target = requestId != 0 ? aggregator : model.findAggregator(nowNanos);
+            PeerSession target = requestId != 0 ? aggregator : model.getAggregator();
             refused = waiters.size()
                             >= Math.min(
                                     MAX_WAITERS,
                                     model.getBurst() + model.getPolicy().getQuotaRate() * 0.01)
                     || isReplyOverdue(nowNanos)
-                    || (target != null && !target.isInContact(nowNanos));
+                    || (target != null && !target.isInContact(nowNanos) && !model.canLeaveAggregator());
             if (!refused) {
-                firstWaitNanos = waiters.isEmpty() ? nowNanos : firstWaitNanos;
-                waiters.add(callback);
+                waiters.add(new Waiter(callback, nowNanos + QuotaTiming.WAIT_TIMEOUT_NANOS));
                 manager.countWaitedRequest();
             }
         }
@@ -121,14 +124,43 @@ final class TokenBorrower {
     }
 
     private boolean isReplyOverdue(long nowNanos) {
-        return requestId != 0 && nowNanos - requestNanos >= WAIT_TIMEOUT_NANOS;
+        return requestId != 0 && nowNanos - requestNanos >= QuotaTiming.WAIT_TIMEOUT_NANOS + getRoundTripNanos();
     }
 
-    private void recordAttempt(long nowNanos) {
-        long index = nowNanos / DEMAND_WINDOW_NANOS;
-        if (index != windowIndex) {
-            previousWindowAttemptCount = index == windowIndex + 1 ? windowAttemptCount : 0;
-            windowIndex = index;
+    /** This gateway's own aggregate may have to collect shares before it replies. */
+    private long getRoundTripNanos() {
+        return aggregator == null ? manager.getMaxRoundTripNanos() : aggregator.roundTripNanos;
+    }
+
+    private long getPrefetchIntervalNanos() {
+        return manager.isLargePool() && aggregator != null
+                ? Math.min(
+                        MAX_INTERVAL_NANOS,
+                        INTERVAL_PER_PEER_NANOS * manager.getSessions().size())
+                : PREFETCH_INTERVAL_NANOS;
+    }
+
+    /** Tokens must last from one request until the reply to the next. */
+    private long getRefillNanos() {
+        return getRoundTripNanos() + Math.max(getRoundTripNanos(), getPrefetchIntervalNanos());
+    }
+
+    private long getIdleNanos() {
+        return IDLE_NANOS - PREFETCH_INTERVAL_NANOS + getRefillNanos();
+    }
+
+    private long getReplyDueNanos() {
+        return requestNanos
+                + 2 * getRoundTripNanos()
+                + (model.canLeaveAggregator() && !waiters.isEmpty() ? FAILOVER_TIMEOUT_NANOS : REPLY_TIMEOUT_NANOS);
+    }
+
+    void recordAttempt(long nowNanos) {
+        long windowNanos = Math.max(DEMAND_WINDOW_NANOS, getRefillNanos());
+        if (nowNanos - windowStartNanos >= windowNanos) {
+            boolean consecutive = nowNanos - windowStartNanos < 2 * windowNanos;
+            previousWindowAttemptCount = consecutive ? windowAttemptCount : 0;
+            windowStartNanos = consecutive ? windowStartNanos + windowNanos : nowNanos;
             windowAttemptCount = 0;
         }
         windowAttemptCount++;
@@ -138,8 +170,11 @@ final class TokenBorrower {
 
     /** Returns how many tokens to ask for ahead of the requests that will spend them. */
     private int getPrefetchCount(long nowNanos) {
-        if (attemptsSinceRequest == 0 || nowNanos - lastAttemptNanos >= IDLE_NANOS) {
+        if (attemptsSinceRequest == 0 || !model.hasAggregator() || nowNanos - lastAttemptNanos >= getIdleNanos()) {
             return 0;
+        }
+        if (model.prefetchesEarly()) {
+            return Math.max(0, Math.max(windowAttemptCount, previousWindowAttemptCount) + 1 - tokenCount);
         }
         if (nowNanos < overloadedUntilNanos) {
             return Math.max(0, Math.max(attemptsSinceRequest, previousWindowAttemptCount) - tokenCount);
@@ -149,18 +184,24 @@ final class TokenBorrower {
         return steady && 2 * tokenCount <= previousWindowAttemptCount ? previousWindowAttemptCount - tokenCount : 0;
     }
 
-    private void scheduleRequest(long nowNanos) {
+    void scheduleRequest(long nowNanos) {
+        long waitDueNanos =
+                waiters.isEmpty() ? Long.MAX_VALUE : waiters.element().expiryNanos();
         long dueNanos;
         if (requestId != 0) {
-            dueNanos = Math.min(
-                    requestNanos + REPLY_TIMEOUT_NANOS,
-                    waiters.isEmpty() ? Long.MAX_VALUE : firstWaitNanos + WAIT_TIMEOUT_NANOS);
+            dueNanos = Math.min(getReplyDueNanos(), waitDueNanos);
+        } else if (!model.hasAggregator() && (debtCount > 0 || !waiters.isEmpty())) {
+            model.requestAggregation(nowNanos);
+            if (waiters.isEmpty()) {
+                return;
+            }
+            dueNanos = waitDueNanos;
         } else if (!waiters.isEmpty()) {
-            dueNanos = requestNanos + REQUEST_INTERVAL_NANOS;
+            dueNanos = Math.min(requestNanos + getPrefetchIntervalNanos() / 4, waitDueNanos);
         } else if (debtCount > 0 || getPrefetchCount(nowNanos) > 0) {
-            dueNanos = Math.max(requestNanos + PREFETCH_INTERVAL_NANOS, debtCount > 0 ? 0 : emptyUntilNanos);
+            dueNanos = Math.max(requestNanos + getPrefetchIntervalNanos(), debtCount > 0 ? 0 : emptyUntilNanos);
         } else if (unsettled) {
-            dueNanos = tokenCount == 0 ? nowNanos : Math.min(lastAttemptNanos + IDLE_NANOS, tokenExpiryNanos);
+            dueNanos = tokenCount == 0 ? nowNanos : Math.min(lastAttemptNanos + getIdleNanos(), tokenExpiryNanos);
         } else {
             return;
         }
@@ -179,12 +220,15 @@ final class TokenBorrower {
         if (closed) {
             return;
         }
-        if (requestId != 0 && nowNanos >= requestNanos + REPLY_TIMEOUT_NANOS) {
+        if (requestId != 0 && nowNanos >= getReplyDueNanos()) {
             requestId = 0;
+            if (aggregator != null && model.canLeaveAggregator()) {
+                model.reclaimShare(aggregator, nowNanos);
+            }
         }
-        if (nowNanos >= firstWaitNanos + WAIT_TIMEOUT_NANOS) {
-            requestedWaiterCount = 0;
-            denyWaiters(waiters.size());
+        grantWaitersLocally(nowNanos);
+        while (!waiters.isEmpty() && nowNanos >= waiters.element().expiryNanos()) {
+            denyWaiters(1);
         }
         if (requestId == 0) {
             sendRequest(nowNanos);
@@ -194,12 +238,12 @@ final class TokenBorrower {
 
     private void sendRequest(long nowNanos) {
         int prefetchCount = getPrefetchCount(nowNanos);
-        boolean needsReply = !waiters.isEmpty() || debtCount > 0 || prefetchCount > 0;
-        boolean refund = nowNanos >= tokenExpiryNanos || nowNanos - lastAttemptNanos >= IDLE_NANOS;
+        boolean needsReply = model.hasAggregator() && (!waiters.isEmpty() || debtCount > 0 || prefetchCount > 0);
+        boolean refund = nowNanos >= tokenExpiryNanos || nowNanos - lastAttemptNanos >= getIdleNanos();
         if (!needsReply && !(unsettled && (tokenCount == 0 || refund))) {
             return;
         }
-        PeerSession target = needsReply ? model.findAggregator(nowNanos) : aggregator;
+        PeerSession target = needsReply ? model.getAggregator() : aggregator;
         if (!Objects.equals(target, aggregator)) {
             aggregator = target;
             tokenCount = 0;
@@ -244,23 +288,33 @@ final class TokenBorrower {
         tokenExpiryNanos = requestNanos + QuotaTiming.TOKEN_NANOS;
         unsettled |= reply.getGrantedCount() > 0;
         emptyUntilNanos = requestNanos + Math.min(reply.getEmptyNanos(), MAX_EMPTY_NANOS);
-        overloadedUntilNanos = reply.getOverloaded() ? Math.max(nowNanos, emptyUntilNanos) + IDLE_NANOS : 0;
-        int unansweredCount = requestedWaiterCount;
-        for (; nowNanos < tokenExpiryNanos && tokenCount > 0 && !waiters.isEmpty(); unansweredCount--) {
+        overloadedUntilNanos = reply.getOverloaded() ? Math.max(nowNanos, emptyUntilNanos) + getIdleNanos() : 0;
+        while (nowNanos < tokenExpiryNanos && tokenCount > 0 && !waiters.isEmpty()) {
             tokenCount--;
-            model.grantToken(waiters.remove(), nowNanos);
+            model.grantToken(removeWaiter(), nowNanos);
         }
+        grantWaitersLocally(nowNanos);
         // If the aggregator has changed, the waiters are asked for again, up to their timeout.
         if (!reply.getNotAggregating() && !reply.getClosing()) {
-            denyWaiters(nowNanos < emptyUntilNanos || reply.getOverloaded() ? waiters.size() : unansweredCount);
-            firstWaitNanos = Math.max(firstWaitNanos, requestNanos);
+            denyWaiters(nowNanos < emptyUntilNanos || reply.getOverloaded() ? waiters.size() : requestedWaiterCount);
         }
         scheduleRequest(nowNanos);
     }
 
+    void grantWaitersLocally(long nowNanos) {
+        while (!waiters.isEmpty() && model.takeOwnToken(nowNanos)) {
+            model.grantToken(removeWaiter(), nowNanos);
+        }
+    }
+
+    private TokenCallback removeWaiter() {
+        requestedWaiterCount = Math.max(0, requestedWaiterCount - 1);
+        return waiters.remove().callback();
+    }
+
     private void denyWaiters(int count) {
         for (int index = 0; index < count && !waiters.isEmpty(); index++) {
-            model.denyToken(waiters.remove(), Long.MAX_VALUE);
+            model.denyToken(removeWaiter(), Long.MAX_VALUE);
         }
     }
 }

@@ -7,6 +7,12 @@ final class TokenBucket {
     /** Shares such as 1/3 do not add up to exactly 1 in floating point. */
     private static final double EPSILON = 1e-9;
 
+    /** Poisson traffic far below the rate often takes this many tokens in a row. */
+    private static final double MAX_NOISE_TOKENS = 5;
+
+    /** A deficit that takes longer than this to refill is not ignored as noise. */
+    private static final long MAX_NOISE_NANOS = 500_000_000;
+
     private double ratePerNano;
     private double capacity;
     private double tokens;
@@ -28,6 +34,16 @@ final class TokenBucket {
     double getTokens(long nowNanos) {
         refillTokens(nowNanos);
         return tokens;
+    }
+
+    double getDeficit(long nowNanos) {
+        return capacity - getTokens(nowNanos);
+    }
+
+    /** Whether the demand seems to exceed the rate. This is noticed early, because other buckets overflow meanwhile. */
+    boolean isShort(long nowNanos) {
+        double noiseTokens = Math.min(MAX_NOISE_TOKENS, ratePerNano * MAX_NOISE_NANOS);
+        return getDeficit(nowNanos) > Math.max(noiseTokens, capacity / 4 + 1);
     }
 
     /** Takes up to {@code count} whole tokens, and returns how many it took. */

@@ -1,0 +1,131 @@
+package com.dinvale.modelpool.simulator;
+
+import static com.dinvale.modelpool.simulator.World.MILLISECOND;
+import static com.dinvale.modelpool.simulator.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.core.quota.QuotaManager;
+import java.util.*;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partial loans under Poisson traffic: what a failed aggregator costs, and what slow or many gateways cost. */
+class QuotaLoanTest {
+    private static final String MODEL = "model-0";
+
+    private final World world = new World(1, PlantedBug.NONE, null);
+    private long offeredCount;
+    private long refusedCount;
+
+    private void startPool(int gatewayCount, long roundTripNanos, int modelCount, double rate) {
+        world.startGateways(gatewayCount, roundTripNanos);
+        Operator operator = new Operator(world);
+        operator.applyPool(IntStream.range(0, modelCount)
+                .mapToObj(index ->
+                        operator.createModel("model-" + index, rate, rate / 4).build())
+                .toList());
+        world.time.advanceBy(2 * SECOND);
+    }
+
+    private void startTraffic(String model, double rate, Supplier<GatewayNode> gateways) {
+        world.time.schedule((long) (world.random.nextExponential() / rate * SECOND), () -> {
+            gateways.get().requestToken(model, granted -> {
+                offeredCount++;
+                refusedCount += granted ? 0 : 1;
+            });
+            startTraffic(model, rate, gateways);
+        });
+    }
+
+    /** Returns the refused fraction of the requests that are decided in the next {@code seconds}. */
+    private double measureRefusals(int seconds) {
+        offeredCount = 0;
+        refusedCount = 0;
+        world.time.advanceBy(seconds * SECOND);
+        assertThat(offeredCount).isPositive();
+        return (double) refusedCount / offeredCount;
+    }
+
+    private GatewayNode findAggregator() {
+        return world.gateways.stream()
+                .filter(gateway -> gateway.getQuotas().getAggregatedModelCount() == 1)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long countMessages() {
+        return world.gateways.stream()
+                .map(GatewayNode::getQuotas)
+                .mapToLong(QuotaManager::getSentEntryCount)
+                .sum();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 200, true", "4, 200, false", "5, 200, true", "4, 1600, false", "40, 6000, true"})
+    void failedAggregatorCostsTrafficFarBelowTheQuotaNothing(int gatewayCount, double rate, boolean killed) {
+        startPool(gatewayCount, 300_000, 1, rate);
+        GatewayNode busiest = world.gateways.getFirst();
+        List<GatewayNode> others = world.gateways.subList(1, gatewayCount);
+        startTraffic(MODEL, 1.1 * rate / gatewayCount, () -> busiest);
+        others.forEach(gateway -> startTraffic(MODEL, 0.2 * rate / gatewayCount, () -> gateway));
+        assertThat(measureRefusals(20)).isZero();
+        assertThat(findAggregator()).isSameAs(busiest);
+
+        if (killed) {
+            busiest.killProcess();
+        } else {
+            busiest.setPaused(true);
+        }
+        assertThat(measureRefusals(8)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 40})
+    void killedAggregatorCostsAnOverloadedModelLittleMoreThanItsShare(int gatewayCount) {
+        startPool(gatewayCount, 300_000, 1, 6000);
+        startTraffic(MODEL, 12_000, () -> world.selectRandom(world.gateways));
+        world.time.advanceBy(5 * SECOND);
+        findAggregator().killProcess();
+
+        assertThat(measureRefusals(1)).isBetween(0.48, 0.52);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30, 100})
+    void fortyGatewaysAdmitSixHundredModelsWithFewMessages(int roundTripMillis) {
+        startPool(40, roundTripMillis * MILLISECOND, 600, 1600);
+        for (int index = 0; index < 600; index++) {
+            // The clients of every fourth model use one gateway.
+            GatewayNode only = index % 4 == 3 ? world.selectRandom(world.gateways) : null;
+            startTraffic(
+                    "model-" + index,
+                    1100 / Math.pow(index + 1, 0.9),
+                    () -> only == null ? world.selectRandom(world.gateways) : only);
+        }
+        world.time.advanceBy(5 * SECOND);
+        long messageCount = countMessages();
+
+        double refusedFraction = measureRefusals(15);
+        assertThat(refusedFraction).isLessThan(0.001);
+        assertThat(countMessages() - messageCount).isLessThan(offeredCount / 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 0.1", "100, 0", "100, 0.1"})
+    void fortyGatewaysAdmitTheWholeQuotaOfAnOverloadedModel(int roundTripMillis, double skew) {
+        startPool(40, roundTripMillis * MILLISECOND, 1, 20_000);
+        startTraffic(
+                MODEL,
+                22_000,
+                () -> world.drawChance(skew) ? world.gateways.getFirst() : world.selectRandom(world.gateways));
+        world.time.advanceBy(5 * SECOND);
+        long messageCount = countMessages();
+
+        measureRefusals(5);
+        assertThat((offeredCount - refusedCount) / 5.0).isGreaterThan(0.99 * 20_000);
+        assertThat((countMessages() - messageCount) / 5).isLessThan(2500);
+    }
+}
