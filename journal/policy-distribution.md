@@ -15,6 +15,25 @@ A gateway may relay a revision in between, so that a difference no longer fits. 
 | Snapshot on all new sessions | 4,235 ms | 2,142 ms |
 | From the `PUT` to a difference on all | 237, 171, 180 ms | 197, 167, 105 ms |
 
+## Excerpts for workers
+
+On real machines, the first policy of 602 models took 14.3 s to reach 4,000 workers (real-machines.md). A model takes about 200 bytes, so the leader had about 500 MB to send over a link of about 90 MB/s. After 500 ms each of the 40 gateways also sent the whole policy to every worker that lagged.
+
+| Option | Bytes on the leader's link, 602 / 2,000 models | Why not |
+|---|---|---|
+| Whole policy | 500 MB / 1.6 GB | |
+| Compression (on paper) | 150 MB / 500 MB | A digest and a manifest hash are 64 random bytes for each model. Every worker still parses every model. |
+| Fan-out through gateways (on paper) | 5 MB / 16 MB | Each gateway sends 12 to 40 MB on the link that carries receipts, and every worker still parses every model. |
+| **Excerpts** | 0.3 MB, and at most 4 MB with full workers | Chosen |
+
+A worker reads only the models of its replicas, so an excerpt has just those. It needs no base revision, which removed the gateways' store of earlier snapshots.
+
+- **A stale sender.** If an excerpt omitted a model that the worker has, the worker could neither keep nor drop the replica. So an excerpt also lists the models that were asked for and are gone, and the worker ignores one that does not name all of its models. The leader names those of the last report and of every assignment since, which is a superset.
+- **The excerpt is inside the assignment.** As a separate message, a gateway's excerpt of the same revision could arrive in between and remove the new model.
+- A worker that a gateway has brought ahead of its leader rejects a load of a new model, and the planner places it again. That takes a leader link that is 500 ms late.
+
+`NodeSessionsTest` with 2,000 models on loopback, one run on a busy machine: 4,000 new sessions had their first policy after 1,388 ms instead of 2,184 ms. A small change costs more, because each worker's message is encoded separately: 239 to 313 ms instead of 155 to 221 ms.
+
 ## `apply` with 2,000 models
 
 Wall seconds of `modelpool apply -f FILE`, JVM start included, three controllers. The rows ran one after another, under different loads.

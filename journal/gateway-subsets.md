@@ -1,0 +1,41 @@
+# The mesh of 40 gateways and 4,000 workers
+
+## Problem
+
+At 4,000 workers a gateway used 1.5 times the CPU per request that it did at 400, with the same requests per gateway (real-machines.md). The first guess was the upkeep of 4,000 links. Counting the messages showed a larger cause.
+
+`benchmarks/dispatch/run mesh`, seed 1, virtual time, round trip 3 ms, a tenth of the workers paused. Messages for one gateway and second:
+
+| | 4 gateways | 40, before | 40, with subsets and bounded probes |
+|---|---|---|---|
+| Dispatches, for 2,540 results | 2,575 | 4,707 | 2,629 |
+| Refusals by workers | 14 | 2,093 | 50 |
+| Probes and their replies | 42 | 816 | 161 |
+| Invoice p50 / p99, ms | 199 / 310 | 362 / 893 | 242 / 468 |
+| Invoice goodput of the bound | 98.8% | 99.9% | 99.7% |
+| Receipt p99 before / in the first second of / after the fault, ms | 40.6 / 52.8 / 41.3 | 40.1 / 57.7 / 42.2 | 40.1 / 57.4 / 43.6 |
+
+A gateway learns a worker's backlog only from its own replies. With 4 gateways it hears from each worker every 250 ms; with 40, every 2.5 s. A report that old has decayed to "idle", so routing became random, and 45% of all dispatches met a full queue. Start-or-refuse already has home subsets, and did not suffer.
+
+## Options
+
+- **Links to a subset only.** A model with two replicas must be reachable from every gateway, so 600 such models add up to 1,200 links to a subset of 400, and 2,000 models add all. Gateways would also need the leader to say where replicas are, which they now learn from the workers during a controller outage. Not built.
+- **Cells.** They also divide the planner and the quotas, neither of which needs it at this size. Not built.
+- **Subsets on a ring** (on paper). If ten adjacent gateways have all the traffic, their subsets cover 63% of the pool.
+- **Traffic to a random subset, over links to all.** Chosen: an idle link costs only memory, and `SubsetStrategy` wraps the existing strategy. With four gateways or fewer it is not used.
+
+Skew costs little capacity. Invoice goodput of the bound, before and with subsets: 97.8% and 96.9% when ten gateways have 30 times the traffic of the others, and 95.2% and 96.1% when one has 100 times.
+
+## The other traffic
+
+| Source | Before, for one gateway at 4,000 workers | Now |
+|---|---|---|
+| Idle probes | One for each idle link every 4 s | At most 100/s. A worker that reaches the leader with a new incarnation is probed at once, because its old link may be half-open. |
+| Dials, with 400 workers down (on paper) | 1,070/s | 110/s. A worker that reaches the leader is dialed at once. |
+| Replica tables for one load | Up to 5: fetching, the victim's exit, loading, ready, the first measured service time | 2 |
+| Replica tables for one revision | 4,000 | 4,000 |
+| Heartbeats between gateways | 390/s each way | The same |
+
+## Left
+
+When ten of 40 gateways have nearly all the receipts, they overflow into the other gateways' homes in the same order: 1.62 attempts per receipt, and a p99 of 51 / 93 / 59 ms.
