@@ -98,7 +98,9 @@ final class PressureController {
         holdUntilNanos = nowNanos + holdNanos + 2 * manager.getMaxRoundTripNanos();
         halfFullNanos = nowNanos;
         lastNeededNanos = nowNanos;
-        loans.startRound(pressure, ShareLoan.WHOLE_UNITS, nowNanos);
+        // The first step leaves half of a share for the clients that come to a lender if this gateway fails.
+        int units = isRaised(pressure) ? ShareLoan.WHOLE_UNITS : loans.getRequest().getMaxUnits() + ShareLoan.WHOLE_UNITS / 2;
+        loans.startRound(pressure, Math.min(units, ShareLoan.WHOLE_UNITS), nowNanos);
         return holdUntilNanos - nowNanos;
     }
 
@@ -108,8 +110,10 @@ final class PressureController {
             halfFullNanos = nowNanos;
         }
         QuotaPressure pressure = selectPressure(nowNanos);
-        int units = pressure == QUOTA_PRESSURE_LOW ? computeNeededUnits(nowNanos) : ShareLoan.WHOLE_UNITS;
         int requestedUnits = loans.getRequest().getMaxUnits();
+        int units = pressure == QUOTA_PRESSURE_LOW
+                ? computeNeededUnits(nowNanos)
+                : nowNanos < holdUntilNanos ? requestedUnits : ShareLoan.WHOLE_UNITS;
         if (pressure.getNumber() < getPressure().getNumber() && !isRaised(pressure)) {
             releasedNanos = nowNanos;
         }
