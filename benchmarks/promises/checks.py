@@ -230,6 +230,19 @@ def check_availability(history: History) -> Verdict:
     return "; ".join(summaries), violations
 
 
+def check_failover(history: History) -> Verdict:
+    """A gateway that has just recovered serves a critical request, or refuses it so that the client fails over."""
+    requests = [
+        request
+        for fault in history.faults
+        if fault.subject.startswith("gateway") and fault.kind != "cut-controllers"
+        for request in history.requests
+        if request.gateway == fault.subject and request.model == "critical" and fault.end < request.sent < fault.end + 2
+    ]
+    violations = [f"429 after a recovery: {request}" for request in requests if request.status == 429]
+    return str(count_reasons(requests)), violations
+
+
 def report_verdicts(history: History) -> bool:
     """Prints every verdict, and returns whether all promises hold."""
     delay = compute_percentile((request.sent - request.scheduled for request in history.requests), 0.99)
@@ -246,6 +259,7 @@ def report_verdicts(history: History) -> bool:
         "P5 revocations": check_revocations(history),
         "P6 reserves": check_reserves(history),
         "P7 availability": check_availability(history),
+        "failover": check_failover(history),
     }
     for name, (summary, violations) in verdicts.items():
         print(f"{f'FAIL ({len(violations)})' if violations else 'PASS'} {name}: {summary}")

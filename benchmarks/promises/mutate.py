@@ -55,6 +55,12 @@ def lose_lease(history: History) -> None:
     checks.select_requests(history, "outage", "critical")[0].headers["modelpool-reason"] = "POLICY_STALE"
 
 
+def refuse_after_recovery(history: History) -> None:
+    fault = next(fault for fault in history.faults if fault.subject.startswith("gateway") and fault.kind == "pause")
+    request = next(request for request in history.requests if request.model == "critical")
+    history.requests.append(replace(request, gateway=fault.subject, sent=fault.end + 0.1, status=429))
+
+
 MUTATIONS: list[tuple[Callable[[History], None], Callable[[History], checks.Verdict]]] = [
     (corrupt_output, checks.check_replies),
     (drop_reply, checks.check_replies),
@@ -66,6 +72,7 @@ MUTATIONS: list[tuple[Callable[[History], None], Callable[[History], checks.Verd
     (serve_revoked_digest, checks.check_revocations),
     (evict_pinned_replicas, checks.check_reserves),
     (lose_lease, checks.check_availability),
+    (refuse_after_recovery, checks.check_failover),
 ]
 
 

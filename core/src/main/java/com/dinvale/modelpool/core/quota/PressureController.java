@@ -99,7 +99,9 @@ final class PressureController {
         halfFullNanos = nowNanos;
         lastNeededNanos = nowNanos;
         // The first step leaves half of a share for the clients that come to a lender if this gateway fails.
-        int units = isRaised(pressure) ? ShareLoan.WHOLE_UNITS : loans.getRequest().getMaxUnits() + ShareLoan.WHOLE_UNITS / 2;
+        int units = isRaised(pressure)
+                ? ShareLoan.WHOLE_UNITS
+                : loans.getRequest().getMaxUnits() + ShareLoan.WHOLE_UNITS / 2;
         loans.startRound(pressure, Math.min(units, ShareLoan.WHOLE_UNITS), nowNanos);
         return holdUntilNanos - nowNanos;
     }

@@ -337,7 +337,18 @@ final class ModelRoute<P> {
                 Reason.QUOTA_EXCEEDED, quotaMessage, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }
 
+    /** A critical request cannot wait for this gateway's links, so it gets a reason on which clients fail over. */
     Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
+        if (isCritical() && context.host.isMissingWorkers()) {
+            return new Failure(
+                    Reason.POLICY_STALE,
+                    formatMessage(
+                            Reason.POLICY_STALE,
+                            "has no capacity at gateway '" + context.options.gatewayId()
+                                    + "', which lacks links to its workers; try another"),
+                    policy.getFallback(),
+                    drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
+        }
         return new Failure(
                 reason, formatMessage(reason, detail), policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router<P> {
     private static final int MAX_QUOTED_LENGTH = 128;
-    private static final int FAILOVER_PUSHBACK_MILLIS = 100;
+    static final int FAILOVER_PUSHBACK_MILLIS = 100;
 
     private final RoutingContext<P> context;
     private final PolicyRelay<P> relay;

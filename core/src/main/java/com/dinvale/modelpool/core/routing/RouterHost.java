@@ -8,6 +8,11 @@ public interface RouterHost<P> {
     /** Whether the approval lease is valid at this instant. */
     boolean hasLease();
 
+    /** Whether this gateway lacks links to many workers, so that another one may have the capacity that it lacks. */
+    default boolean isMissingWorkers() {
+        return false;
+    }
+
     /** Takes one token of the model's quota for {@code call}, and tells it the outcome once: now or later. */
     void acquireToken(ModelPolicy model, Call<P> call);
 

@@ -58,6 +58,24 @@ class AdmissionTest {
     }
 
     @Test
+    void gatewayWithoutItsWorkersSendsCriticalRequestsToAnother() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        gateway.missingWorkers = true;
+
+        Request refused = pool.sendRequest(0, "model");
+        addReplicas(1, 20);
+        Request served = pool.sendRequest(0, "model");
+        gateway.tokenAvailable = false;
+        Request overQuota = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(List.of(refused, served, overQuota))
+                .extracting(Request::getStatus)
+                .containsExactly("POLICY_STALE", "OK", "QUOTA_EXCEEDED");
+        assertThat(requireNonNull(refused.failure).fallback()).isEqualTo("manual-review");
+    }
+
+    @Test
     void versionIsADigestInEitherLetterCase() {
         pool.addModel("model", Priority.STANDARD, 1000);
         addReplicas(1, 20);

@@ -182,6 +182,7 @@ final class VirtualPool {
         final Router<Request> router;
         final List<DemandReport> reports = new ArrayList<>();
         boolean leased = true;
+        boolean missingWorkers;
         boolean tokenAvailable = true;
 
         Gateway(RoutingOptions options) {
@@ -198,6 +199,11 @@ final class VirtualPool {
         @Override
         public boolean hasLease() {
             return leased;
+        }
+
+        @Override
+        public boolean isMissingWorkers() {
+            return missingWorkers;
         }
 
         @Override

@@ -127,6 +127,11 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         }
 
         @Override
+        public boolean isMissingWorkers() {
+            return links.isMissingWorkers();
+        }
+
+        @Override
         public void acquireToken(ModelPolicy model, Call<ByteBuf> call) {
             coordination.acquireToken(model, call);
         }

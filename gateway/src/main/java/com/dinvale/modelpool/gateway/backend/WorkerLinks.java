@@ -40,12 +40,17 @@ final class WorkerLinks implements AutoCloseable {
     private final Map<String, WorkerLink> linksById = new HashMap<>();
     private long progressNanos;
     private boolean firstDialFinished;
+    private int answeringCount;
+
+    /** The last time at which a worker answered while more than half of them did not. */
+    private long reconnectNanos;
 
     WorkerLinks(Transport transport, Router<ByteBuf> router) {
         this.transport = transport;
         this.router = router;
         scheduler = transport.getLoop();
         progressNanos = scheduler.getNanos();
+        reconnectNanos = progressNanos;
     }
 
     /**
@@ -57,6 +62,13 @@ final class WorkerLinks implements AutoCloseable {
                 || scheduler.getNanos() - progressNanos > FIRST_DIAL_TIMEOUT_NANOS
                 || (!linksById.isEmpty() && router.countConnectedWorkers() >= linksById.size());
         return firstDialFinished;
+    }
+
+    /** Whether more than half of the workers have no link, or had none a moment ago and some still have none. */
+    boolean isMissingWorkers() {
+        return 2 * answeringCount < linksById.size()
+                || (answeringCount < linksById.size()
+                        && scheduler.getNanos() - reconnectNanos < FIRST_DIAL_TIMEOUT_NANOS);
     }
 
     List<String> listUnreachableWorkers() {
@@ -143,7 +155,11 @@ final class WorkerLinks implements AutoCloseable {
 
         @Override
         public void onMessage(WorkerMessage message, ByteBuf payload) {
-            answering = true;
+            if (!answering) {
+                reconnectNanos = 2 * answeringCount < linksById.size() ? scheduler.getNanos() : reconnectNanos;
+                answering = true;
+                answeringCount++;
+            }
             if (connection != null) {
                 connection.onMessage(message, payload);
             }
@@ -156,6 +172,7 @@ final class WorkerLinks implements AutoCloseable {
             }
             if (answering) {
                 answering = false;
+                answeringCount--;
                 lostNanos = scheduler.getNanos();
             }
             WorkerConnection<ByteBuf> closed = connection;
