@@ -6,6 +6,7 @@ import re
 import struct
 import subprocess
 import tempfile
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +22,7 @@ class Server:
     pid: int
     http_port: int
     grpc_port: int
+    scheme: str = "http"
 
 
 @dataclass(frozen=True)
@@ -69,9 +71,9 @@ def create_request(server: Server, load: Load) -> tuple[str, list[str], bytes]:
     if load.protocol == "grpc":
         descriptor = encode_field(1, b"input") + encode_field(2, b"BYTES") + encode_field(3, b"\x01")
         message = encode_field(1, load.model.encode()) + encode_field(5, descriptor) + encode_field(7, contents)
-        url = f"http://127.0.0.1:{server.grpc_port}/inference.GRPCInferenceService/ModelInfer"
+        url = f"{server.scheme}://127.0.0.1:{server.grpc_port}/inference.GRPCInferenceService/ModelInfer"
         return url, ["content-type: application/grpc", "te: trailers"], struct.pack(">BI", 0, len(message)) + message
-    url = f"http://127.0.0.1:{server.http_port}/v2/models/{load.model}/infer"
+    url = f"{server.scheme}://127.0.0.1:{server.http_port}/v2/models/{load.model}/infer"
     tensor = {"name": "input", "datatype": "BYTES", "shape": [1]}
     if load.protocol == "rest-json":
         return url, [], json.dumps({"inputs": [tensor | {"data": [element]}]}).encode()
@@ -83,6 +85,15 @@ def read_cpu_seconds(pid: int) -> float:
     """Return the CPU time of all threads of a process."""
     user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def read_compiler_seconds(pid: int) -> float:
+    """Return the CPU time of a JVM's first C2 compiler thread, which never exits; 0 for another program."""
+    for thread in sorted(Path(f"/proc/{pid}/task").iterdir(), key=lambda path: int(path.name)):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "comm").read_text().startswith("C2"):
+                return int((thread / "schedstat").read_text().split()[0]) / 1e9
+    return 0
 
 
 def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measurement:

@@ -14,11 +14,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
-from load import PROTOCOLS, Load, Server, run_load
+from load import PROTOCOLS, Load, Server, read_compiler_seconds, run_load
 
 DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT = DIRECTORY.parent.parent
+MAX_WARM_UP_ROUNDS = 12
+WARM_UP_SECONDS = 0.5
 HAPROXY_CONFIGURATION = """
 global
     nbthread 1
@@ -71,7 +74,6 @@ class Benchmark:
         self.stack, self.seconds, self.repeat_count = stack, seconds, repeat_count
         self.server_cpu = str(cpus[0])
         self.start_cpus = ",".join(map(str, cpus[:2]))
-        self.gateway_command: list[str] = []
         self.load_cpus = ",".join(map(str, cpus[1:4]))
         self.other_cpus = ",".join(map(str, cpus[4:]))
         self.home = Path(run_command(CHECKOUT / "bin/build"))
@@ -132,14 +134,13 @@ class Benchmark:
         )
         return self.stack.enter_context(start_server(["haproxy", "-db", "-q", "-f", str(configuration)], *ports))
 
-    def start_gateway(self) -> Server:
+    def start_gateway(self, scheme: str) -> Server:
         """Start a cluster with one gateway, whose models need no compute time."""
         modelpool = ["taskset", "-c", self.other_cpus, str(self.home / "bin/modelpool")]
-        cluster = ["--dir", str(self.directory / "cluster")]
+        cluster = ["--dir", str(self.directory / scheme)]
         self.stack.callback(run_command, *modelpool, "down", *cluster)
-        run_command(
-            *modelpool, "up", *cluster, "--empty", "--gateways=1", "--controllers=1", "--workers=4", "--worker-slots=32"
-        )
+        options = ["--empty", "--gateways=1", "--controllers=1", "--workers=4", "--worker-slots=32"]
+        run_command(*modelpool, "up", *cluster, *options, *(["--tls"] if scheme == "https" else []))
         artifact = self.directory / "model"
         artifact.write_text('{"compute_ms": 0, "load_ms": 0, "compute": "wait", "key": "benchmark"}\n')
         common = {
@@ -163,20 +164,32 @@ class Benchmark:
         run_command(*modelpool, "apply", *cluster, "-f", pool_file)
         while run_command(*modelpool, "status", *cluster, "--json").count('"ready"') < 7:
             time.sleep(0.5)
-        nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
-        node = next(node for node in nodes if node["role"] == "gateway")
-        self.gateway_command = node["command"]
-        server = Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]))
+        node = self.read_gateway_node(scheme)
+        server = Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]), scheme)
         # The model processes hash slowly until they are compiled.
         run_load(server, Load("grpc", "served"), 2 * self.seconds, self.load_cpus)
         return server
 
+    def read_gateway_node(self, scheme: str) -> Any:
+        """Return the gateway's entry in cluster.json."""
+        nodes = json.loads((self.directory / scheme / "cluster.json").read_text())["nodes"]
+        return next(node for node in nodes if node["role"] == "gateway")
+
+    def warm_up(self, server: Server, loads: list[Load]) -> None:
+        """Run the loads until the JIT compiler is nearly idle, because its time would count as the requests'."""
+        for _ in range(MAX_WARM_UP_ROUNDS):
+            compiler_seconds = read_compiler_seconds(server.pid)
+            for load in loads:
+                run_load(server, replace(load, rate=0), WARM_UP_SECONDS, self.load_cpus)
+            if read_compiler_seconds(server.pid) - compiler_seconds < 0.03 * WARM_UP_SECONDS * len(loads):
+                return
+
     def compare_servers(self, servers: dict[str, Server], loads: list[Load]) -> None:
         """Warm the servers up, confine each to one CPU, and run every load on them alternately."""
         cases = [(name, load) for load in loads for name in servers if name != "grpc-java" or load.protocol == "grpc"]
-        for name, load in cases:
-            run_load(servers[name], replace(load, rate=0), self.seconds, self.load_cpus)
-        for server in servers.values():
+        for name, server in servers.items():
+            run_command("taskset", "--all-tasks", "-p", "-c", self.other_cpus, str(server.pid))
+            self.warm_up(server, [load for case_name, load in cases if case_name == name])
             run_command("taskset", "--all-tasks", "-p", "-c", self.server_cpu, str(server.pid))
         for _ in range(self.repeat_count):
             for name, load in cases:
@@ -195,7 +208,7 @@ class Benchmark:
                 "taskset",
                 "-c",
                 self.start_cpus,
-                *self.gateway_command,
+                *self.read_gateway_node("http")["command"],
             ]
             start_seconds = time.monotonic()
             with start_server(command, gateway.http_port, gateway.grpc_port) as server:
@@ -212,8 +225,19 @@ class Benchmark:
         for _ in range(self.repeat_count):
             for size in (100, 4 << 20):
                 command = ["taskset", "-c", self.load_cpus, str(self.home / "bin/modelpool"), "measure", "served"]
-                command += [f"--dir={self.directory}/cluster", f"--input-size={size}", f"--duration={self.seconds}s"]
+                command += [f"--dir={self.directory}/http", f"--input-size={size}", f"--duration={self.seconds}s"]
                 print(f"gateway   java-client served  {size:8} B {run_command(*command)}", flush=True)
+
+    def measure_client_start(self, gateways: dict[str, Server]) -> None:
+        """Time the first second of 3,000 requests/s from a new Java process on two CPUs."""
+        classes = self.directory / "client-start"
+        run_command(f"{self.java}c", "-cp", f"{self.home}/lib/*", "-d", classes, DIRECTORY / "ClientStart.java")
+        for _ in range(self.repeat_count):
+            for name, gateway in gateways.items():
+                command = ["taskset", "-c", self.start_cpus, self.java, f"@{self.home}/conf/common.options"]
+                command += ["-cp", f"{self.home}/lib/*:{classes}", "ClientStart", f"127.0.0.1:{gateway.grpc_port}"]
+                command += ["served", *([f"{self.directory}/https/tls/ca.crt"] if gateway.scheme == "https" else [])]
+                print(f"{name:10}new client {run_command(*command)}", flush=True)
 
     def measure_interference(self, gateway: Server) -> None:
         """Time a critical model at 500 requests/s, alone and beside each flood."""
@@ -239,8 +263,11 @@ def main() -> None:
     """Run the comparisons that the command line names."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "comparisons", nargs="+", choices=("frontends", "saturated", "paced", "sizes", "interference", "start")
+        "comparisons",
+        nargs="+",
+        choices=("frontends", "saturated", "paced", "sizes", "interference", "start", "client-start"),
     )
+    parser.add_argument("--tls", action="store_true", help="add a cluster with TLS on all ports and links")
     parser.add_argument("--first-cpu", type=int, default=0, help="lowest CPU to use")
     parser.add_argument("--seconds", type=float, default=3, help="length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case")
@@ -257,7 +284,9 @@ def main() -> None:
             )
         if arguments.comparisons == ["frontends"]:
             return
-        gateway = {"gateway": benchmark.start_gateway()}
+        gateway = {"gateway": benchmark.start_gateway("http")}
+        if arguments.tls:
+            gateway["tls"] = benchmark.start_gateway("https")
         haproxy = {"haproxy": benchmark.start_haproxy()} if {"saturated", "paced"} & set(arguments.comparisons) else {}
         if "interference" in arguments.comparisons:
             benchmark.measure_interference(gateway["gateway"])
@@ -265,7 +294,9 @@ def main() -> None:
             benchmark.compare_servers(gateway | haproxy, saturated)
         if "paced" in arguments.comparisons:
             paced = [
-                Load(protocol, "served", in_flight=32, rate=rate) for rate in (2500, 20_000) for protocol in PROTOCOLS
+                Load(protocol, "served", in_flight=in_flight, rate=rate)
+                for rate, in_flight in ((2500, 32), (20_000, 256))
+                for protocol in PROTOCOLS
             ]
             benchmark.compare_servers(gateway | haproxy, paced)
         if "sizes" in arguments.comparisons:
@@ -273,6 +304,8 @@ def main() -> None:
             benchmark.compare_servers(
                 gateway, [Load(protocol, "served", size, 1) for size in (100, 4 << 20) for protocol in PROTOCOLS]
             )
+        if "client-start" in arguments.comparisons:
+            benchmark.measure_client_start(gateway)
         if "start" in arguments.comparisons:
             benchmark.measure_first_second(gateway["gateway"])
 

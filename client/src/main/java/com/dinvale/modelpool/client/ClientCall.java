@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ final class ClientCall {
     private final GatewayGroup gateways;
     private final String modelName;
     private final ModelState model;
+    private final AsciiString path;
     private final byte[] message;
     private final long startNanos;
     private final long timeoutNanos;
@@ -32,16 +34,22 @@ final class ClientCall {
     ClientCall(
             GatewayGroup gateways,
             InferenceRequest request,
+            AsciiString path,
             byte[] message,
             long startNanos,
             CompletableFuture<InferenceReply> reply) {
         this.gateways = gateways;
+        this.path = path;
         this.message = message;
         this.startNanos = startNanos;
         this.reply = reply;
         modelName = request.model();
         model = gateways.getModelState(modelName);
         timeoutNanos = request.timeout().toNanos();
+    }
+
+    AsciiString getPath() {
+        return path;
     }
 
     byte[] getMessage() {

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP/2 connection to a gateway. Confined to the client's event loop. */
 final class GatewayConnection extends Http2ConnectionHandler {
     private static final AsciiString POST = AsciiString.cached("POST");
-    private static final AsciiString PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
     private static final AsciiString TIMEOUT = AsciiString.cached("grpc-timeout");
     private static final AsciiString STATUS = AsciiString.cached("grpc-status");
     private static final int WINDOW_BYTES = 8 << 20;
@@ -148,7 +147,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
         fields[fields.length - 2] = TIMEOUT;
         fields[fields.length - 1] = new AsciiString(WireFormat.formatTimeout(attempt.call.getRemainingNanos()));
         Http2Headers headers = ReadOnlyHttp2Headers.clientHeaders(
-                false, POST, PATH, gateway.getScheme(), gateway.getAuthority(), fields);
+                false, POST, attempt.call.getPath(), gateway.getScheme(), gateway.getAuthority(), fields);
         encoder().writeHeaders(context, streamId, headers, 0, false, context.newPromise());
         encoder()
                 .writeData(

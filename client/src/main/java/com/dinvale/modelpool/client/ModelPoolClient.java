@@ -9,8 +9,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,6 +42,9 @@ public final class ModelPoolClient implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 64 << 20;
     private static final long FIRST_CONNECTION_SECONDS = 5;
 
+    /** Compiled code outlives a client, so one complete warm-up serves the whole process. */
+    private static volatile boolean warmedUp;
+
     private final EventLoopGroup loopGroup;
     private final EventLoop loop;
     private final GatewayGroup gateways;
@@ -51,6 +56,7 @@ public final class ModelPoolClient implements AutoCloseable {
         return new Builder(gatewayAddresses);
     }
 
+    @SuppressWarnings("StaticAssignmentInConstructor") // The flag is about the process.
     private ModelPoolClient(Builder builder) {
         loopGroup = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("modelpool-client", true), NioIoHandler.newFactory());
@@ -60,16 +66,24 @@ public final class ModelPoolClient implements AutoCloseable {
         SSLContext tlsContext = builder.tlsContext;
         String clientKey = builder.clientKey;
         loop.execute(() -> gateways.connect(builder.addresses, tlsContext, clientKey));
-        WireFormat.loadClasses();
+        WireFormat.decodeSamples();
         gateways.getFirstConnection()
                 .completeOnTimeout(null, FIRST_CONNECTION_SECONDS, TimeUnit.SECONDS)
                 .join();
+        if (!warmedUp && builder.warmupLimit.isPositive()) {
+            warmedUp = warmUp(builder.warmupLimit);
+        }
+    }
+
+    boolean warmUp(Duration timeLimit) {
+        return ClientWarmup.runWarmup(
+                request -> startAsyncCall(request, WireFormat.HEALTH_PATH, Thread::startVirtualThread), timeLimit);
     }
 
     /** Sends {@code request} and waits for its reply. An interrupt cancels the call. */
     @SuppressWarnings("UnusedException") // The new exception has the same failure, and the caller's stack.
     public InferenceReply infer(InferenceRequest request) throws InterruptedException {
-        CompletableFuture<InferenceReply> reply = startCall(request);
+        CompletableFuture<InferenceReply> reply = startCall(request, WireFormat.INFER_PATH);
         try {
             return reply.get();
         } catch (ExecutionException e) {
@@ -83,13 +97,18 @@ public final class ModelPoolClient implements AutoCloseable {
 
     /** Sends {@code request}. The future completes on the callback executor; cancelling it cancels the call. */
     public CompletableFuture<InferenceReply> inferAsync(InferenceRequest request) {
-        CompletableFuture<InferenceReply> reply = startCall(request);
-        CompletableFuture<InferenceReply> delivered = reply.whenCompleteAsync((value, error) -> {}, callbackExecutor);
+        return startAsyncCall(request, WireFormat.INFER_PATH, callbackExecutor);
+    }
+
+    private CompletableFuture<InferenceReply> startAsyncCall(
+            InferenceRequest request, AsciiString path, Executor executor) {
+        CompletableFuture<InferenceReply> reply = startCall(request, path);
+        CompletableFuture<InferenceReply> delivered = reply.whenCompleteAsync((value, error) -> {}, executor);
         delivered.whenComplete((value, error) -> reply.cancel(false));
         return delivered;
     }
 
-    private CompletableFuture<InferenceReply> startCall(InferenceRequest request) {
+    private CompletableFuture<InferenceReply> startCall(InferenceRequest request, AsciiString path) {
         long startNanos = System.nanoTime();
         long tensorBytes = request.inputs().stream()
                 .mapToLong(input -> input.getByteCount())
@@ -108,7 +127,7 @@ public final class ModelPoolClient implements AutoCloseable {
         reply.whenComplete((value, error) -> pendingBytes.addAndGet(-callBytes));
         try {
             loop.execute(() -> {
-                ClientCall call = new ClientCall(gateways, request, message, startNanos, reply);
+                ClientCall call = new ClientCall(gateways, request, path, message, startNanos, reply);
                 if (!withinLimit) {
                     call.endWithoutResult("this client has more than " + limitBytes + " bytes of requests in progress");
                     return;
@@ -146,6 +165,7 @@ public final class ModelPoolClient implements AutoCloseable {
         private @Nullable String clientKey;
         private boolean retryOverloads = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
+        private Duration warmupLimit = Duration.ofSeconds(2);
 
         private Builder(List<Address> addresses) {
             if (addresses.isEmpty()) {
@@ -187,7 +207,19 @@ public final class ModelPoolClient implements AutoCloseable {
             return this;
         }
 
-        /** Returns when a gateway has answered, when all have failed, or after 5 s. It keeps reconnecting to all. */
+        /**
+         * Sets how long the first client of a process may warm up on health calls; zero turns that off. Without it, the
+         * first calls are slow. Default: 2 s.
+         */
+        public Builder setWarmupLimit(Duration limit) {
+            warmupLimit = limit;
+            return this;
+        }
+
+        /**
+         * Waits until a gateway has answered, all have failed, or 5 s have passed, and then warms up. The client keeps
+         * reconnecting to all gateways.
+         */
         public ModelPoolClient build() {
             return new ModelPoolClient(this);
         }

@@ -15,11 +15,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,22 +31,28 @@ final class WireFormat {
     /** The compression flag and the length that precede a message. */
     static final int PREFIX_BYTES = 5;
 
+    static final AsciiString INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
+    static final AsciiString HEALTH_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
+
     private WireFormat() {}
 
-    /** Encodes and decodes a message, so that the first call does not spend its timeout on loading classes. */
-    static void loadClasses() {
-        encodeRequest(InferenceRequest.create("", List.of(Tensor.createBytes("", new byte[0])), Duration.ofSeconds(1)));
+    /** Decodes a result with an output and a failure, neither of which a health call returns, to warm that code up. */
+    static void decodeSamples() {
         try {
             decodeResult(ModelInferResponse.newBuilder()
-                    .putParameters("digest", InferParameter.getDefaultInstance())
+                    .putParameters(
+                            "digest",
+                            InferParameter.newBuilder().setStringParam("digest").build())
                     .addOutputs(ModelInferResponse.InferOutputTensor.newBuilder()
-                            .setDatatype("BOOL")
-                            .addShape(0))
-                    .addRawOutputContents(ByteString.EMPTY)
+                            .setName("output")
+                            .setDatatype("BYTES")
+                            .addShape(1))
+                    .addRawOutputContents(ByteString.copyFrom(new byte[Integer.BYTES]))
                     .build()
                     .toByteArray());
+            decodeFailure(new DefaultHttp2Headers().add(Outcome.REASON_HEADER, Reason.NO_CAPACITY.name()));
         } catch (IOException e) {
-            throw new AssertionError("the message is valid", e);
+            throw new AssertionError("the samples are valid", e);
         }
     }
 

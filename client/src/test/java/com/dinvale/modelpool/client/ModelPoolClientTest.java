@@ -111,6 +111,20 @@ class ModelPoolClientTest {
     }
 
     @Test
+    void warmUpReachesNoModelAndEndsIfTheGatewayPauses() {
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            assertThat(client.warmUp(Duration.ofMinutes(2))).isTrue();
+            assertThat(first.arrivalNanos).isEmpty();
+
+            first.pause();
+            assertThat(client.warmUp(Duration.ofMillis(50))).isFalse();
+            first.resume();
+            assertThat(client.inferAsync(REQUEST).join()).isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
     void ownTimerProducesTheFallbackWhenEveryGatewayIsPaused() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
             first.pause();

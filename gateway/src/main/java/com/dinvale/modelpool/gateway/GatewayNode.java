@@ -10,9 +10,11 @@ import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +48,7 @@ public final class GatewayNode implements RunningNode {
                 settings.routing(),
                 listener -> new GatewayCoordination(
                         transport, node, settings.linkPort(), settings.grpcPort(), settings.controllers(), listener)));
-        List<MeterBinder> meters = new CopyOnWriteArrayList<>(
+        Queue<MeterBinder> unboundMeters = new ConcurrentLinkedQueue<>(
                 List.of(backend.getCoordination(), new RoutingMetrics(loop, backend.getRouter())));
         frontend = Frontend.start(
                 transport,
@@ -55,16 +57,20 @@ public final class GatewayNode implements RunningNode {
                         node.getListenAddress(node.httpPort()),
                         node.getListenAddress(settings.grpcPort()),
                         settings.allowAnonymous()),
-                new NodeEndpoints(
-                        node.security(),
-                        backend::isReady,
-                        registry -> meters.forEach(binder -> binder.bindTo(registry))));
-        meters.add(frontend);
+                new NodeEndpoints(node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry)));
+        unboundMeters.add(frontend);
         Thread.ofPlatform().name("warm-up-client").daemon().start(() -> {
             Warmup.runWarmup(node.security(), settings.routing(), settings.warmupLimit());
             loop.execute(backend::markWarmedUp);
         });
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
+    }
+
+    /** Binds each one once, because the registry warns about a meter that it has already. */
+    private static void bindMeters(Queue<MeterBinder> unboundMeters, MeterRegistry registry) {
+        for (MeterBinder meters = unboundMeters.poll(); meters != null; meters = unboundMeters.poll()) {
+            meters.bindTo(registry);
+        }
     }
 
     @Override

@@ -54,11 +54,15 @@ public final class StoreRoutes {
     }
 
     private void bindMeters(MeterRegistry registry) {
-        sentBytes.forEach(
-                (digest, count) -> FunctionCounter.builder("modelpool.store.sent.bytes", count, LongAdder::sum)
+        String name = "modelpool.store.sent.bytes";
+        sentBytes.forEach((digest, count) -> {
+            if (registry.find(name).tag("digest", digest).meter() == null) {
+                FunctionCounter.builder(name, count, LongAdder::sum)
                         .description("Artifact content that the store has sent")
                         .tag("digest", digest)
-                        .register(registry));
+                        .register(registry);
+            }
+        });
     }
 
     StoreDirectory getDirectory() {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class GatewayOptions {
                         : cluster.requireManifest("--gateway-addresses").selectNodes(NodeRole.GATEWAY).stream()
                                 .map(node -> Address.parseAddress(Objects.requireNonNull(node.grpc())))
                                 .toList());
+        builder.setWarmupLimit(Duration.ZERO);
         Path authorityFile = cluster.findAuthorityFile();
         if (authorityFile != null) {
             builder.useTls(authorityFile);

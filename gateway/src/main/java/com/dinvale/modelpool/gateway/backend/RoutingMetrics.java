@@ -35,7 +35,6 @@ public final class RoutingMetrics implements MeterBinder, MultiCollector {
 
     private final NodeLoop loop;
     private final Router<?> router;
-    private boolean registered;
 
     public RoutingMetrics(NodeLoop loop, Router<?> router) {
         this.loop = loop;
@@ -44,8 +43,7 @@ public final class RoutingMetrics implements MeterBinder, MultiCollector {
 
     @Override
     public void bindTo(MeterRegistry registry) {
-        if (!registered && registry instanceof PrometheusMeterRegistry prometheus) {
-            registered = true;
+        if (registry instanceof PrometheusMeterRegistry prometheus) {
             prometheus.getPrometheusRegistry().register(this);
         }
     }

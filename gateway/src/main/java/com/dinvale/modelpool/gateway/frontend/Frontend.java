@@ -121,20 +121,16 @@ public final class Frontend implements MeterBinder, AutoCloseable {
 
     private void registerGauge(
             MeterRegistry registry, String name, String description, ToDoubleFunction<FrontendState> value) {
-        if (registry.find("modelpool_gateway_" + name).meter() == null) {
-            Gauge.builder("modelpool_gateway_" + name, state, value)
-                    .description(description)
-                    .register(registry);
-        }
+        Gauge.builder("modelpool_gateway_" + name, state, value)
+                .description(description)
+                .register(registry);
     }
 
     private void registerCounter(
             MeterRegistry registry, String name, String description, ToDoubleFunction<FrontendState> value) {
-        if (registry.find("modelpool_gateway_" + name).meter() == null) {
-            FunctionCounter.builder("modelpool_gateway_" + name, state, value)
-                    .description(description)
-                    .register(registry);
-        }
+        FunctionCounter.builder("modelpool_gateway_" + name, state, value)
+                .description(description)
+                .register(registry);
     }
 
     /** Closes the ports and every connection, which cancels their calls. */

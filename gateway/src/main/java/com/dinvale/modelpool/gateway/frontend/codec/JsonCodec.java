@@ -32,7 +32,8 @@ import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * REST requests and results: JSON, optionally followed by binary tensors. The first pass reads everything but the
- * {@code data} arrays, so keys may come in any order; the second, after admission, reads those.
+ * {@code data} arrays, so keys may come in any order; the second, after admission, reads those. An array
+ * of one string without escapes needs no second pass.
  */
 public final class JsonCodec extends RequestCodec {
     /** Stands for a body without the header {@code Inference-Header-Content-Length}. */
@@ -60,6 +61,11 @@ public final class JsonCodec extends RequestCodec {
         long @Nullable [] shape;
         boolean hasData;
         long binaryBytes = -1;
+        /** The offset of the opening quote if {@code data} is a single string, else -1. */
+        int quoteIndex = -1;
+        /** The length of that string if the body has it in the raw encoding of {@code BYTES}, else -1. */
+        int plainBytes = -1;
+
         int convertedIndex;
         int convertedBytes;
     }
@@ -233,7 +239,7 @@ public final class JsonCodec extends RequestCodec {
                 case "data" -> {
                     checkToken(parser, JsonToken.START_ARRAY, "'data' must be an array");
                     input.hasData = true;
-                    parser.skipChildren();
+                    input.quoteIndex = JsonElements.skipArray(parser);
                 }
                 default -> parser.skipChildren();
             }
@@ -268,11 +274,15 @@ public final class JsonCodec extends RequestCodec {
             readRawBody(body, batch);
             return;
         }
+        boolean needsConversion = false;
         for (Input input : inputs) {
-            if (input.hasData) {
-                parseObject(body, parser -> convertData(parser, body, batch));
-                break;
+            if (input.dataType == DataType.BYTES) {
+                input.plainBytes = JsonElements.measurePlainText(body, input.quoteIndex);
             }
+            needsConversion |= input.hasData && input.plainBytes < 0;
+        }
+        if (needsConversion) {
+            parseObject(body, parser -> convertData(parser, body, batch));
         }
         int binaryIndex = getJsonBytes(body.readableBytes());
         for (Input input : inputs) {
@@ -280,7 +290,13 @@ public final class JsonCodec extends RequestCodec {
                 throw new InvalidInputException("input '" + input.name
                         + "' needs 'datatype', 'shape', and either 'data' or the parameter 'binary_data_size'");
             }
-            if (input.hasData) {
+            if (input.plainBytes >= 0) {
+                // The element's length overwrites the end of "data":[", so that the text needs no copy.
+                int lengthIndex = input.quoteIndex + 1 - Integer.BYTES;
+                body.setIntLE(lengthIndex, input.plainBytes);
+                batch.addRaw(
+                        input.name, input.dataType, input.shape, body, lengthIndex, Integer.BYTES + input.plainBytes);
+            } else if (input.hasData) {
                 batch.addRaw(
                         input.name,
                         input.dataType,
@@ -310,7 +326,7 @@ public final class JsonCodec extends RequestCodec {
             while (key.equals("inputs") && parser.nextToken() != JsonToken.END_ARRAY) {
                 Input input = inputs.get(inputIndex++);
                 for (String inputKey = readKey(parser); inputKey != null; inputKey = readKey(parser)) {
-                    if (inputKey.equals("data") && input.dataType != null) {
+                    if (inputKey.equals("data") && input.dataType != null && input.plainBytes < 0) {
                         input.convertedIndex = batch.getConversionBuffer().writerIndex();
                         JsonElements.readArray(parser, body, input.name, input.dataType, batch);
                         input.convertedBytes = batch.getConversionBuffer().writerIndex() - input.convertedIndex;

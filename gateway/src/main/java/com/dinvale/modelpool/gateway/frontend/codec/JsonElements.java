@@ -23,6 +23,20 @@ import tools.jackson.core.exc.JacksonIOException;
 final class JsonElements {
     private JsonElements() {}
 
+    /** Skips the array at the parser's token. Returns the byte offset of its only element if that is a string, else -1. */
+    static int skipArray(JsonParser parser) {
+        int quoteIndex = parser.nextToken() == JsonToken.VALUE_STRING
+                ? (int) parser.currentTokenLocation().getByteOffset()
+                : -1;
+        if (quoteIndex >= 0 && parser.nextToken() == JsonToken.END_ARRAY) {
+            return quoteIndex;
+        }
+        while (parser.currentToken() != JsonToken.END_ARRAY) {
+            parser.skipChildren().nextToken();
+        }
+        return -1;
+    }
+
     /** Converts the flat or nested array at the parser's token in {@code body} into the conversion buffer of {@code batch}. */
     static void readArray(JsonParser parser, ByteBuf body, String name, DataType dataType, InputBatch batch) {
         for (int depth = 1; depth > 0; ) {
@@ -97,7 +111,7 @@ final class JsonElements {
     }
 
     /** Returns the length of the string that opens at {@code quoteIndex}, or -1 unless its bytes are its UTF-8 text. */
-    private static int measurePlainText(ByteBuf body, int quoteIndex) {
+    static int measurePlainText(ByteBuf body, int quoteIndex) {
         if (quoteIndex < 0) {
             return -1;
         }

@@ -140,6 +140,20 @@ class CodecPropertiesTest {
         assertThat(decodeRequest(createJsonCodec(), createJsonRequest(tensors))).isEqualTo(encodeBatch(tensors));
     }
 
+    @Property(tries = 300, seed = "5")
+    void jsonStringsAreReadWithAndWithoutASecondPass(@ForAll long seed, @ForAll boolean escaped) {
+        Random random = new Random(seed);
+        String text = "é€x".repeat(random.nextInt(random.nextBoolean() ? 3 : 20_000));
+        String space = " \n".repeat(random.nextInt(3));
+        String json = (random.nextBoolean() ? "\ufeff" : "") + """
+                {"inputs":[{"data":%1$s[%1$s"%2$s"%1$s],"name":"a","datatype":"BYTES","shape":[1]},
+                {"name":"b","datatype":"BYTES","shape":[1],"data":["%3$s"]}]}""".formatted(space, text, escaped ? "\\\"" : "");
+        assertThat(decodeRequest(createJsonCodec(), json.getBytes(UTF_8)))
+                .isEqualTo(encodeBatch(List.of(
+                        Tensor.createBytes("a", text.getBytes(UTF_8)),
+                        Tensor.createBytes("b", (escaped ? "\"" : "").getBytes(UTF_8)))));
+    }
+
     @Property(tries = 200, seed = "3")
     void typedValuesAreThoseOfTheGeneratedClasses(@ForAll byte signed, @ForAll int unsigned, @ForAll double real) {
         var request = ModelInferRequest.newBuilder();
