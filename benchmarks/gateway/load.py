@@ -6,6 +6,7 @@ import re
 import struct
 import subprocess
 import tempfile
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ from pathlib import Path
 PROTOCOLS = ("grpc", "rest-binary", "rest-json")
 # A result of the synthetic model, without the model name.
 GRPC_RESULT_BYTES = 265
+TLS_SETUP_SECONDS = 1.5
 
 
 @dataclass(frozen=True)
@@ -114,16 +116,25 @@ def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measureme
         )
         command += [f"--header={header}" for header in headers]
         command += [f"--rps={load.rate / connections}"] if load.rate else []
-        cpu_seconds = read_cpu_seconds(server.pid)
-        output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
-        cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
+        # Connections are established before the measured interval.
+        setup_seconds = TLS_SETUP_SECONDS if server.scheme == "https" else 0
+        command += [f"--warm-up-time={setup_seconds * 1000:.0f}ms"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
+            try:
+                time.sleep(setup_seconds)
+                cpu_seconds = read_cpu_seconds(server.pid)
+                # h2load never ends if a connection is established after its duration.
+                output = process.communicate(timeout=seconds + 20)[0]
+                cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
+            finally:
+                process.kill()
         rows = [line.split("\t") for line in log_file.read_text().splitlines()]
     data_bytes = re.search(r"\((\d+)\) data", output)
     if not rows or data_bytes is None:
         raise RuntimeError(f"h2load completed no request:\n{output}")
     if load.protocol == "grpc":
-        # Only a result has a message, whose size is fixed.
-        result_count = int(data_bytes[1]) / (GRPC_RESULT_BYTES + len(load.model))
+        # Only a result has a message, whose size is fixed. h2load also counts the bytes of the set-up time.
+        result_count = int(data_bytes[1]) / (GRPC_RESULT_BYTES + len(load.model)) * seconds / (seconds + setup_seconds)
     else:
         result_count = sum(row[1] == "200" for row in rows)
     latencies = sorted(int(row[2]) / 1000 for row in rows)

@@ -167,7 +167,7 @@ class Benchmark:
         node = self.read_gateway_node(scheme)
         server = Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]), scheme)
         # The model processes hash slowly until they are compiled.
-        run_load(server, Load("grpc", "served"), 2 * self.seconds, self.load_cpus)
+        run_load(server, Load("grpc", "served"), 4, self.load_cpus)
         return server
 
     def read_gateway_node(self, scheme: str) -> Any:
@@ -265,9 +265,8 @@ def main() -> None:
     parser.add_argument(
         "comparisons",
         nargs="+",
-        choices=("frontends", "saturated", "paced", "sizes", "interference", "start", "client-start"),
+        choices=("frontends", "saturated", "paced", "sizes", "interference", "tls", "start", "client-start"),
     )
-    parser.add_argument("--tls", action="store_true", help="add a cluster with TLS on all ports and links")
     parser.add_argument("--first-cpu", type=int, default=0, help="lowest CPU to use")
     parser.add_argument("--seconds", type=float, default=3, help="length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case")
@@ -285,8 +284,7 @@ def main() -> None:
         if arguments.comparisons == ["frontends"]:
             return
         gateway = {"gateway": benchmark.start_gateway("http")}
-        if arguments.tls:
-            gateway["tls"] = benchmark.start_gateway("https")
+        tls = {"tls": benchmark.start_gateway("https")} if {"tls", "client-start"} & set(arguments.comparisons) else {}
         haproxy = {"haproxy": benchmark.start_haproxy()} if {"saturated", "paced"} & set(arguments.comparisons) else {}
         if "interference" in arguments.comparisons:
             benchmark.measure_interference(gateway["gateway"])
@@ -304,8 +302,11 @@ def main() -> None:
             benchmark.compare_servers(
                 gateway, [Load(protocol, "served", size, 1) for size in (100, 4 << 20) for protocol in PROTOCOLS]
             )
+        if "tls" in arguments.comparisons:
+            loads = [Load(protocol, "served", in_flight=64) for protocol in ("grpc", "rest-binary")]
+            benchmark.compare_servers(gateway | tls, [*loads, Load("grpc", "served", in_flight=32, rate=2500)])
         if "client-start" in arguments.comparisons:
-            benchmark.measure_client_start(gateway)
+            benchmark.measure_client_start(gateway | tls)
         if "start" in arguments.comparisons:
             benchmark.measure_first_second(gateway["gateway"])
 
