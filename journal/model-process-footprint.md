@@ -39,6 +39,27 @@ The price is a dependency on util-linux and coreutils. Relying on the end of the
 
 With C1 only, SHA-256 has no intrinsic: a 4 MiB input took 31 to 53 ms, more than its `compute_ms`. With C2 and thresholds that keep it out of the start, it took 8 ms, for 244 instead of 205 ms per start, 1.1 MiB and a thread. So replicas of 32 MiB or more get C2. Smaller ones, which exist only where hundreds share a machine, do not.
 
+## CPU time per request
+
+A replica in the dense tier gets 3 to 30 requests/s, so its first minutes run partly interpreted and on cold caches. Six processes
+per row against a stub worker, all rows of a group at the same time, on a machine whose host was busy. Cells are the slot threads'
+plus the compiler's CPU time per request, in µs.
+
+| Variant | Start, ms | Requests 1-60 | 61-300 | 301-400 |
+|---|---|---|---|---|
+| Before | 180 | 1,122 + 626 | 884 + 325 | 704 + 126 |
+| **A copied digest, no hash set in the input check, a named selector provider** | 156 | 965 + 608 | 745 + 267 | 608 + 99 |
+| The same with C1 thresholds five times higher | 162 | 1,124 + 255 | 891 + 122 | 798 + 90 |
+| The same with transparent huge pages (4 MiB more per process) | 174 | 956 + 600 | 721 + 262 | 578 + 111 |
+| Second group: the chosen variant | 160 | 987 + 553 | 776 + 242 | 630 + 97 |
+| C1 after 60 calls instead of 200 | 188 | 976 + 955 | 564 + 202 | 366 + 1 |
+| C1 after 30 calls | 215 | 911 + 1,118 | 433 + 134 | 365 + 0 |
+
+Compiling the path costs about 140 ms whenever it happens, and saves 0.4 ms per request, so lower thresholds only move that cost
+into the first seconds of a surge. I had expected huge pages to help, because every wake-up misses the TLB; they gained nothing
+in the worker either (610 against 635 µs per wake-up). Naming the selector provider spares a scan of the jars. Jackson's
+initialization of `BigDecimal` still costs 15 ms of a start.
+
 ## A `wait` of 30 ms
 
 | | p50 from the worker's write to its read |

@@ -8,9 +8,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** The tensors that a model takes and returns. It avoids protobuf, whose classes would slow a model process's start. */
 public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) {
@@ -27,29 +25,31 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
 
     /** Throws {@link InvalidInputException} unless {@code tensors} holds each input once, as declared. */
     void checkInputs(List<Tensor> tensors) {
-        Set<String> names = new HashSet<>();
+        boolean[] given = new boolean[inputs.size()];
         for (Tensor tensor : tensors) {
-            Entry expected = findInput(tensor.getName());
-            if (!names.add(tensor.getName())) {
+            int index = findInputIndex(tensor.getName());
+            Entry expected = inputs.get(index);
+            if (given[index]) {
                 throw new InvalidInputException("input '" + tensor.getName() + "' is given twice");
             }
+            given[index] = true;
             if (tensor.getDataType() != expected.dataType() || !expected.acceptsShape(tensor.getShape())) {
                 throw new InvalidInputException("input '" + tensor.getName() + "' has datatype " + tensor.getDataType()
                         + " and shape " + Arrays.toString(tensor.getShape()) + "; expected " + expected.dataType()
                         + " and " + expected.shape());
             }
         }
-        for (Entry input : inputs) {
-            if (!names.contains(input.name())) {
-                throw new InvalidInputException("input '" + input.name() + "' is missing");
+        for (int index = 0; index < given.length; index++) {
+            if (!given[index]) {
+                throw new InvalidInputException("input '" + inputs.get(index).name() + "' is missing");
             }
         }
     }
 
-    private Entry findInput(String name) {
-        for (Entry input : inputs) {
-            if (input.name().equals(name)) {
-                return input;
+    private int findInputIndex(String name) {
+        for (int index = 0; index < inputs.size(); index++) {
+            if (inputs.get(index).name().equals(name)) {
+                return index;
             }
         }
         throw new InvalidInputException("the model has no input '" + name + "'; its inputs are "

@@ -25,7 +25,9 @@ final class SyntheticModel implements Model {
             List.of(new Signature.Entry("input", DataType.BYTES, List.of(1L))),
             List.of(new Signature.Entry("output", DataType.BYTES, List.of(1L))));
 
-    private final byte[] headerLine;
+    /** Has hashed the header line. Copying it spares each request the lookup of a provider. */
+    private final MessageDigest headerDigest = Digests.createSha256();
+
     private final SyntheticHeader header;
 
     /** Makes the artifact, and {@code memoryBytes} in all, resident for the life of the process. */
@@ -34,7 +36,8 @@ final class SyntheticModel implements Model {
         try (FileChannel file = FileChannel.open(artifact)) {
             contents = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.global());
         }
-        headerLine = readFirstLine(contents);
+        byte[] headerLine = readFirstLine(contents);
+        headerDigest.update(headerLine);
         header = SyntheticHeader.parseHeader(headerLine);
         contents.load();
         if (memoryBytes > contents.byteSize()) {
@@ -98,8 +101,12 @@ final class SyntheticModel implements Model {
     }
 
     private List<Tensor> computeOutputs(List<Tensor> inputs) {
-        MessageDigest sha256 = Digests.createSha256();
-        sha256.update(headerLine);
+        MessageDigest sha256;
+        try {
+            sha256 = (MessageDigest) headerDigest.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError("the JDK's SHA-256 is cloneable", e);
+        }
         sha256.update(inputs.getFirst().getData().position(Integer.BYTES));
         return List.of(Tensor.createBytes(
                 "output", HexFormat.of().formatHex(sha256.digest()).getBytes(US_ASCII)));
