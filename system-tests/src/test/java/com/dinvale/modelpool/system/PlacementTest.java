@@ -234,6 +234,25 @@ class PlacementTest {
     }
 
     @Test
+    void requestForAModelWithoutRoomDoesNotWaitForItsDeadline() {
+        StringBuilder pool = new StringBuilder("models:\n" + formatModel("cold", 0, cluster.pushModel("cold", 2, 0)));
+        for (String name : List.of("first", "second")) {
+            pool.append(formatModel(name, 0, cluster.pushModel(name, 2, 0))
+                    .replace("standby_replicas: 0", "reserve: {slots: 0, replicas: 3}"));
+        }
+        cluster.applyPool(pool.toString());
+        cluster.waitForReplicas("first", 3);
+        cluster.waitForReplicas("second", 3);
+
+        HttpResponse<String> admitted = cluster.sendInference(GATEWAY, "cold", "input");
+        HttpResponse<String> refused = cluster.sendInference(GATEWAY, "cold", "input");
+
+        assertThat(admitted.statusCode()).isEqualTo(504);
+        assertThat(refused.statusCode()).isEqualTo(429);
+        assertThat(List.of(admitted.body(), refused.body())).allMatch(body -> body.contains("no worker has room"));
+    }
+
+    @Test
     void lostWorkerIsReplacedReportedAndRemovable() {
         applyModel("replaced", 2, cluster.pushModel("replaced", 2, 0));
         waitUntilServing("replaced");

@@ -23,7 +23,7 @@ public final class StatusSampler {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
     private static final long INTERVAL_MICROS = 500_000;
     private static final long FAST_INTERVAL_MICROS = 100_000;
-    private static final long FAST_PERIOD_MICROS = 2 * RunClock.SECOND;
+    private static final long FAST_PERIOD_MICROS = 6 * RunClock.SECOND;
     private static final int IDLE_FACTOR = 4;
 
     private final RunContext context;

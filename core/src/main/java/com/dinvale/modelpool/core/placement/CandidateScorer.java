@@ -67,7 +67,8 @@ final class CandidateScorer {
         if (Double.isInfinite(cost)) {
             return null;
         }
-        cost += inheritsReserve ? 0 : computePackingCost(worker);
+        double packingCost = inheritsReserve ? 0 : computePackingCost(worker);
+        cost += packingCost;
         if (existing != null) {
             // A critical reserve and waiting demand take what is ready, wherever it is.
             double bonus = !existing.isReady() ? 0 : model.isCritical() || !request.isPinned() ? BLOCKING_COST : 20;
@@ -84,9 +85,21 @@ final class CandidateScorer {
             return null;
         }
         cost += LOAD_COST + victims.cost() + loadCount;
+        // Slots that the largest model cannot use are worth taking, however few they are.
+        cost += packingCost < 0 ? 0 : computeShortfallCost(worker);
         cost += backoff == null || backoff.isExpired(nowNanos) ? 0 : RECENT_FAILURE_COST;
         cost -= cachingWorkers.contains(worker.id) ? CACHE_BONUS : 0;
         return new Candidate(worker, null, victims.replicas(), inheritsReserve, cost);
+    }
+
+    /** Demand that gets only part of a worker's slots needs further loads, each with its own victims. */
+    private double computeShortfallCost(WorkerState worker) {
+        if (request.replicaClass() != ReplicaClass.ELASTIC) {
+            return 0;
+        }
+        int slotCount = worker.spec.getSlotCount();
+        double usableSlots = Math.min(slotCount, model.requiredSlots - model.suppliedSlots);
+        return LOAD_COST * Math.max(0, usableSlots - worker.estimateSharedSlots(model)) / slotCount;
     }
 
     private boolean hasOwnReplica(WorkerState worker) {

@@ -3,6 +3,8 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.LedgerPool.INVOICE;
 import static com.dinvale.modelpool.core.placement.LedgerPool.RECEIPT;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +16,8 @@ import java.util.Locale;
  */
 final class PlannerBenchmark {
     private final List<Long> roundNanos = new ArrayList<>();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private long maxCpuNanos;
 
     private PlannerBenchmark() {}
 
@@ -26,7 +30,7 @@ final class PlannerBenchmark {
                 .setStandbyReplicas(pinnedCount == 0 ? 0 : 15));
         SimulatedPool pool = ledger.pool;
         PlannerBenchmark benchmark = new PlannerBenchmark();
-        pool.roundListener = benchmark.roundNanos::add;
+        pool.roundRunner = benchmark::timeRound;
         benchmark.timePhase("start", pool, 0, () -> ledger.start(500, pinnedCount == 0 ? 1.5 : 1.1));
         benchmark.timePhase("steady", pool, 10, () -> {});
         benchmark.timePhase("surge", pool, 8, () -> pool.ratesByModel.put(INVOICE, 6000 * scale));
@@ -41,20 +45,30 @@ final class PlannerBenchmark {
         benchmark.timePhase("leader", pool, 8, () -> pool.replaceLeader(2));
     }
 
+    private void timeRound(Runnable round) {
+        long startCpuNanos = threads.getCurrentThreadCpuTime();
+        long startNanos = System.nanoTime();
+        round.run();
+        roundNanos.add(System.nanoTime() - startNanos);
+        maxCpuNanos = Math.max(maxCpuNanos, threads.getCurrentThreadCpuTime() - startCpuNanos);
+    }
+
     private void timePhase(String name, SimulatedPool pool, double seconds, Runnable change) {
         roundNanos.clear();
+        maxCpuNanos = 0;
         int loadCount = pool.loadCount;
         change.run();
         pool.advanceSeconds(seconds);
         roundNanos.sort(null);
         System.out.printf(
                 Locale.ROOT,
-                "%-8s %5d rounds, median %6.2f ms, p99 %6.2f ms, maximum %6.2f ms, %5d loads%n",
+                "%-8s %5d rounds, median %6.2f ms, p99 %6.2f ms, maximum %6.2f ms (CPU %6.2f ms), %5d loads%n",
                 name,
                 roundNanos.size(),
                 roundNanos.get(roundNanos.size() / 2) / 1e6,
                 roundNanos.get(roundNanos.size() * 99 / 100) / 1e6,
                 roundNanos.getLast() / 1e6,
+                maxCpuNanos / 1e6,
                 pool.loadCount - loadCount);
     }
 }

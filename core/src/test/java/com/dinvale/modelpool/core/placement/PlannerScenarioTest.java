@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,6 +150,7 @@ class PlannerScenarioTest {
         pool.ratesByModel.put(INVOICE, 3000.0);
         pool.advanceSeconds(6);
         assertThat(pool.countReachableSlots(INVOICE)).isGreaterThanOrEqualTo(360);
+        assertThat(pool.listReady(INVOICE)).hasSizeLessThan(250);
         pool.setZipfRates(ledger.listSmallNames(), 1500, 1.5);
         pool.advanceSeconds(3);
 
@@ -160,6 +162,22 @@ class PlannerScenarioTest {
             }
         });
         assertThat(pool.rejections).isEmpty();
+    }
+
+    @Test
+    void largeReserveIsPlacedOverSeveralRoundsBeforeAnyOther() {
+        LedgerPool ledger = new LedgerPool(1, 5, 10);
+        ledger.applyModels();
+
+        List<PlacementEvent> loads = ledger.pool.listEvents().stream()
+                .filter(event -> event.kind() == PlacementEvent.Kind.LOAD)
+                .toList();
+        assertThat(loads.subList(0, 800)).allMatch(event -> event.model().equals(RECEIPT));
+        assertThat(loads.stream()
+                        .collect(Collectors.groupingBy(PlacementEvent::nanos, Collectors.counting()))
+                        .values())
+                .allMatch(count -> count <= 500);
+        assertThat(ledger.pool.listPinned(RECEIPT)).hasSize(800).allMatch(replica -> replica.getExclusiveSlots() == 1);
     }
 
     @ParameterizedTest

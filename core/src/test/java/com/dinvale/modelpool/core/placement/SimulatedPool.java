@@ -27,7 +27,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -62,8 +61,8 @@ final class SimulatedPool {
     int loadCount;
     int evictionCount;
 
-    /** Receives the real duration of each planning round. */
-    LongConsumer roundListener = nanos -> {};
+    /** Runs each planning round. */
+    Consumer<Runnable> roundRunner = Runnable::run;
 
     private long term = 1;
 
@@ -71,9 +70,7 @@ final class SimulatedPool {
         random = new Random(seed);
         planner = new Planner(scheduler, term, this::getCachingWorkers, this::sendAssignment);
         scheduler.scheduleRepeating(Planner.ROUND_NANOS, () -> {
-            long startNanos = System.nanoTime();
-            planner.planRound();
-            roundListener.accept(System.nanoTime() - startNanos);
+            roundRunner.accept(planner::planRound);
             BlockedModels blocked = planner.pollBlockedModels();
             if (blocked != null) {
                 gateways.forEach(gateway -> gateway.router.applyBlockedModels(blocked));
