@@ -15,7 +15,7 @@ At 4,000 workers a gateway used 1.5 times the CPU per request that it did at 400
 | Invoice goodput of the bound | 98.8% | 99.9% | 99.7% |
 | Receipt p99 before / in the first second of / after the fault, ms | 40.6 / 52.8 / 41.3 | 40.1 / 57.7 / 42.2 | 40.1 / 57.4 / 43.6 |
 
-A gateway learns a worker's backlog only from its own replies. With 4 gateways it hears from each worker every 250 ms; with 40, every 2.5 s. A report that old has decayed to "idle", so routing became random, and 45% of all dispatches met a full queue. Start-or-refuse already has home subsets, and did not suffer.
+A gateway learns a worker's backlog only from its own replies. With 4 gateways it hears from each worker every 250 ms; with 40, every 2.5 s. A report that old has decayed to "idle", so routing became random, and 45% of all dispatches met a full queue. Start-or-refuse already has home subsets.
 
 ## Options
 
@@ -36,6 +36,17 @@ Skew costs little capacity. Invoice goodput of the bound, before and with subset
 | Replica tables for one revision | 4,000 | 4,000 |
 | Heartbeats between gateways | 390/s each way | The same |
 
-## Left
+## Overflow of critical requests
 
-When ten of 40 gateways have nearly all the receipts, they overflow into the other gateways' homes in the same order: 1.62 attempts per receipt, and a p99 of 51 / 93 / 59 ms.
+On a quiet network, start-or-refuse looked the same with 40 gateways as with 4. With bursts of three and a round trip of 6 ms (`mesh 1 noisy`) it did not: all gateways overflow into the other homes in the same order, and collide. Each now adds its own random offset to that order, from 0 to a spread. Receipt p99 in ms, before / in the first second of / after the fault:
+
+| Spread | Noisy, even | Noisy, ten gateways with 30x | Quiet, one gateway with 100x |
+|---|---|---|---|
+| 4 gateways, for comparison | 51 / 72 to 80 / 57 | | |
+| 0 | 51 / 90 / 66 | 87 / 134 / 97 | 45 / 65 / 47 |
+| 0.3 | 51 / 90 / 66 | 76 / 127 / 91 | |
+| **1** | 51 / 86 / 61 | 73 / 119 / 82 | 47 / 75 / 50 |
+| 4 | 51 / 80 / 61 | 76 / 116 / 82 | 61 / 81 / 64 |
+| 10 | 51 / 78 / 60 | 85 / 130 / 116 | |
+
+I first chose 4, before I had run the last column. A large spread makes one very busy gateway try slots that it believes to be taken before distant idle ones. The spread is multiplied by 1 - 4 / gateways, so nothing changes with four. Strong skew among 40 gateways still costs 1.4 attempts per receipt.

@@ -58,10 +58,11 @@ final class HomeSubsetStrategy<P> implements DispatchStrategy<P> {
         SplittableRandom hashes =
                 new SplittableRandom(31L * replica.worker.workerId.hashCode() + route.name.hashCode());
         List<Slot> slots = new ArrayList<>(replica.getSlotCount());
+        double foreignTier = computeForeignTier(replica);
         for (int index = 0; index < replica.getSlotCount(); index++) {
             boolean home = (int) (hashes.nextDouble() * context.gatewayCount) == context.gatewayIndex;
             double rank = hashes.nextDouble();
-            double tier = index >= replica.exclusiveSlots ? SHARED_TIER : home ? HOME_TIER : 0;
+            double tier = index >= replica.exclusiveSlots ? SHARED_TIER : home ? HOME_TIER : foreignTier;
             slots.add(new Slot(replica, index, tier, home ? rank : 1 - rank, nowNanos));
         }
         for (Attempt<P> attempt : replica.attempts) {
@@ -69,6 +70,13 @@ final class HomeSubsetStrategy<P> implements DispatchStrategy<P> {
         }
         slots.forEach(slot -> insertSlot(slot, nowNanos));
         slotsByReplica.put(replica, slots);
+    }
+
+    /** Many gateways that overflowed in one order would collide, so each prefers its own sample of the other homes. */
+    private double computeForeignTier(Replica<P> replica) {
+        double spread = Math.max(0, 1 - (double) SubsetStrategy.MIN_WIDTH / context.gatewayCount);
+        long seed = (long) replica.worker.workerId.hashCode() << 32 | context.gatewayIndex;
+        return spread * new SplittableRandom(seed).nextDouble();
     }
 
     @Override

@@ -24,11 +24,12 @@ public final class MeshComparison {
 
     private MeshComparison() {}
 
-    private static Run runCase(int gatewayCount, int busyCount, int weight, long seed) {
+    private static Run runCase(int gatewayCount, int busyCount, int weight, long seed, boolean noisy) {
         Workload workload = new Workload();
         workload.scale = gatewayCount / 4.0;
-        workload.roundTripMillis = 3;
-        workload.noiseShare = 0.05;
+        workload.roundTripMillis = noisy ? 6 : 3;
+        workload.noiseShare = noisy ? 0.3 : 0.05;
+        workload.burstSize = noisy ? 3 : 1;
         workload.gatewayIndexes = IntStream.range(0, gatewayCount)
                 .flatMap(index ->
                         IntStream.range(0, index < busyCount ? weight : 1).map(_ -> index))
@@ -48,7 +49,7 @@ public final class MeshComparison {
                 .count();
     }
 
-    /** The argument is the seed. */
+    /** The arguments are the seed, then optionally "noisy" for bursts on a slower network. */
     @SuppressWarnings("SystemOut")
     public static void main(String[] arguments) {
         long seed = arguments.length > 0 ? Long.parseLong(arguments[0]) : 1;
@@ -57,12 +58,12 @@ public final class MeshComparison {
         System.out.println("|---|---|---|---|---|---|---|---|---|---|");
         List.of(new Case(4, 0, 1), new Case(16, 0, 1), new Case(40, 0, 1), new Case(40, 10, 30), new Case(40, 1, 100))
                 .parallelStream()
-                .map(current -> formatRow(current, seed))
+                .map(current -> formatRow(current, seed, arguments.length > 1 && arguments[1].equals("noisy")))
                 .forEachOrdered(System.out::println);
     }
 
-    private static String formatRow(Case current, long seed) {
-        Run run = runCase(current.gatewayCount, current.busyCount, current.weight, seed);
+    private static String formatRow(Case current, long seed, boolean noisy) {
+        Run run = runCase(current.gatewayCount, current.busyCount, current.weight, seed, noisy);
         long[] bulkNanos = run.bulk().listResultNanos(FAULT_SECOND + 2, END_SECOND);
         Map<String, Long> rates = new TreeMap<>(run.pool().messageCounts);
         rates.replaceAll((_, count) -> count * SECOND / run.pool().clock.getNanos() / current.gatewayCount);
