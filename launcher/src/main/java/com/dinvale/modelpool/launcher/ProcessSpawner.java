@@ -17,9 +17,10 @@ final class ProcessSpawner implements AutoCloseable {
     /** Reads NUL-terminated fields: an argument count, a log file and the arguments. Prints the process id. */
     private static final String SCRIPT = """
             read -r _ _ session_nice <"/proc/$PPID/autogroup" && echo "$session_nice" >/proc/self/autogroup
-            set -m
             while IFS= read -r -d '' count && IFS= read -r -d '' log_file; do
               mapfile -d '' -n "$count" arguments
+              # setsid keeps its process id only if it does not already lead a process group.
+              if [[ ${arguments[0]} == setsid ]]; then set +m; else set -m; fi
               "${arguments[@]}" </dev/null >>"$log_file" 2>&1 &
               echo "$!"
               disown

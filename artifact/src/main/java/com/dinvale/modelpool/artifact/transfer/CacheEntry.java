@@ -1,14 +1,10 @@
 package com.dinvale.modelpool.artifact.transfer;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -47,7 +43,7 @@ final class CacheEntry {
     private final BitSet writtenChunks = new BitSet();
     private final List<Subscriber> subscribers = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
-    private @Nullable FileChannel writer;
+    private @Nullable ChunkWriter writer;
     private boolean complete;
     private boolean damaged;
 
@@ -92,8 +88,7 @@ final class CacheEntry {
 
     /** Returns the bytes that the fetch has yet to take from the disk's free space. */
     long getUnwrittenBytes() {
-        long writtenBytes = manifest == null ? 0 : (long) writtenChunks.cardinality() * manifest.getChunkBytes();
-        return complete ? 0 : Math.max(0, sizeBytes - writtenBytes);
+        return complete ? 0 : Math.max(0, sizeBytes - (writer == null ? 0 : writer.getAllocatedBytes()));
     }
 
     /** Returns null until a fetch has obtained the manifest. */
@@ -110,7 +105,7 @@ final class CacheEntry {
     }
 
     void startWriting(ChunkManifest approved) throws IOException {
-        writer = FileChannel.open(partialFile, CREATE_NEW, WRITE);
+        writer = new ChunkWriter(partialFile, approved);
         manifest = approved;
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }
@@ -123,13 +118,7 @@ final class CacheEntry {
         if (writer == null || manifest == null) {
             throw new IllegalStateException(digest + " is not open for writing");
         }
-        for (int written = 0; written < data.readableBytes(); ) {
-            written += data.getBytes(
-                    data.readerIndex() + written,
-                    writer,
-                    manifest.getChunkOffset(index) + written,
-                    data.readableBytes() - written);
-        }
+        writer.writeChunk(index, data.nioBuffer());
         if (!writtenChunks.get(index) && writtenChunks.cardinality() + 1 == manifest.getChunkCount()) {
             Files.write(manifestFile, manifest.copyEncoded());
             closeWriter();
@@ -144,7 +133,7 @@ final class CacheEntry {
     }
 
     private void closeWriter() throws IOException {
-        FileChannel closing = writer;
+        ChunkWriter closing = writer;
         writer = null;
         if (closing != null) {
             closing.close();

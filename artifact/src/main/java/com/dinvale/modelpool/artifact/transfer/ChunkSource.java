@@ -46,7 +46,7 @@ abstract class ChunkSource {
     abstract @Nullable String getPeerAddress();
 
     /** Returns how many consecutive chunks one request may ask for now. */
-    abstract int getRequestCapacity();
+    abstract int getRequestCapacity(int chunkBytes);
 
     abstract boolean isAwaitingReply();
 

@@ -196,7 +196,8 @@ final class Fetch implements ChunkSource.Listener {
         for (int count = 0; known != null && count < sources.size(); count++) {
             Collections.rotate(sources, -1);
             ChunkSource source = sources.getLast();
-            ChunkPicker.Range range = source.getRequestCapacity() == 0 ? null : pickChunks(source);
+            int capacity = source.getRequestCapacity(known.getChunkBytes());
+            ChunkPicker.Range range = capacity == 0 ? null : pickChunks(source, capacity);
             if (range != null) {
                 int endIndex = range.firstIndex() + range.count();
                 source.assignedChunks.set(range.firstIndex(), endIndex);
@@ -213,9 +214,9 @@ final class Fetch implements ChunkSource.Listener {
         return null;
     }
 
-    private ChunkPicker.@Nullable Range pickChunks(ChunkSource source) {
+    private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
         if (scheme != TransferScheme.SWARM || source.getPeerAddress() == null) {
-            return picker.pickInOrder(source.getRequestCapacity());
+            return picker.pickInOrder(maxCount);
         }
         List<BitSet> peerChunks = sources.stream()
                 .map(ChunkSource::getOfferedChunks)

@@ -30,6 +30,7 @@ final class PeerServer {
     private final SequencedSet<Upload> uploads = new LinkedHashSet<>();
     private Scheduler.@Nullable Timer ticker;
     private long nextSendNanos;
+    private int unpaidBytes;
     private boolean sendScheduled;
     private boolean announcementsScheduled;
 
@@ -91,8 +92,12 @@ final class PeerServer {
                 uploads.addLast(upload);
                 int length = upload.sendChunk();
                 metrics.sentBytes += length;
-                long nowNanos = scheduler.getNanos();
-                nextSendNanos = nowNanos + cap.reserveBytes(length, nowNanos, lateNanos);
+                unpaidBytes += length;
+                if (unpaidBytes >= PeerChannel.BATCH_BYTES) {
+                    long nowNanos = scheduler.getNanos();
+                    nextSendNanos = nowNanos + cap.reserveBytes(unpaidBytes, nowNanos, lateNanos);
+                    unpaidBytes = 0;
+                }
             }
         } finally {
             sendScheduled = selectUpload() != null;

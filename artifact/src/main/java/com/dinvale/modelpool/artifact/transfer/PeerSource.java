@@ -8,7 +8,6 @@ import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.BitSet;
 import java.util.Objects;
@@ -23,7 +22,6 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     private static final int SWARM_WINDOW_CHUNKS = 2;
 
     private static final int LINGER_SECONDS = 10;
-    private static final int MAX_READ_BYTES = 256 << 10;
 
     private final String address;
     private final ChunkSubscription subscription;
@@ -40,7 +38,6 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
 
     void connect(Transport transport) {
         watchConnection(transport.connect(Address.parseAddress(address), opened -> {
-            opened.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 32 << 10, MAX_READ_BYTES));
             opened.pipeline().addLast(new PeerChannel<>(TransferReply.parser(), ChunkManifest.MAX_ENCODED_BYTES, this));
         }));
     }
@@ -62,9 +59,11 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
     }
 
     @Override
-    int getRequestCapacity() {
-        int windowChunks = subscription.getAnnounceChunks() ? SWARM_WINDOW_CHUNKS : CHAIN_WINDOW_CHUNKS;
-        return manifestReceived && assignedChunks.cardinality() < windowChunks ? 1 : 0;
+    int getRequestCapacity(int chunkBytes) {
+        boolean swarm = subscription.getAnnounceChunks();
+        int batchChunks = swarm ? 1 : PeerChannel.BATCH_BYTES / chunkBytes;
+        int windowChunks = swarm ? SWARM_WINDOW_CHUNKS : Math.max(CHAIN_WINDOW_CHUNKS, 2 * batchChunks);
+        return manifestReceived && assignedChunks.cardinality() + batchChunks <= windowChunks ? batchChunks : 0;
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection to the store, with one range request at a time. */
 final class StoreSource extends ChunkSource {
-    private static final int REQUEST_CHUNKS = 2;
+    private static final int MIN_REQUEST_CHUNKS = 2;
 
     private final StoreEndpoint endpoint;
     private final URI contentUrl;
@@ -76,8 +76,8 @@ final class StoreSource extends ChunkSource {
     }
 
     @Override
-    int getRequestCapacity() {
-        return awaitingReply || reserved ? 0 : REQUEST_CHUNKS;
+    int getRequestCapacity(int chunkBytes) {
+        return awaitingReply || reserved ? 0 : Math.max(MIN_REQUEST_CHUNKS, PeerChannel.BATCH_BYTES / chunkBytes);
     }
 
     @Override

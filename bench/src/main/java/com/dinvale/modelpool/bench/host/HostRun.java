@@ -172,7 +172,7 @@ public final class HostRun {
         RunPhases.runInterruptibly(() -> {
             NodeProcesses processes = new NodeProcesses(manifest.nodes().stream()
                     .filter(node -> localIds.contains(node.id()))
-                    .map(this::listenOnAllInterfaces)
+                    .map(this::configureNode)
                     .toList());
             try (AdminClient admin = manifest.createAdminClient()) {
                 followSchedule(context, manifest, processes, admin, clusterDirectory);
@@ -197,10 +197,14 @@ public final class HostRun {
         return options.name.startsWith("127.") ? options.name : "0.0.0.0";
     }
 
-    private ClusterNode listenOnAllInterfaces(ClusterNode node) {
+    private ClusterNode configureNode(ClusterNode node) {
         List<String> command = new ArrayList<>(node.command());
         command.set(command.indexOf("--host") + 1, getListenHost());
         command.addAll(List.of("--advertise-host", options.name));
+        if (localIds.size() == 1) {
+            // Like a service under systemd. A worker that leads its session treats its CPUs as its own.
+            command.addFirst("setsid");
+        }
         return new ClusterNode(
                 node.id(),
                 node.role(),

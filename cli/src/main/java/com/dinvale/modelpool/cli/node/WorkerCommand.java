@@ -59,8 +59,8 @@ public final class WorkerCommand extends NodeCommand {
     @Option(
             names = "--cpu-isolation",
             paramLabel = "MODE",
-            description = "How non-critical work ranks below critical models: nice (default), idle or none.")
-    CpuIsolation.Mode isolation = CpuIsolation.Mode.NICE;
+            description = "How non-critical work ranks below critical models: auto (default), nice, idle or none.")
+    CpuIsolation.Mode isolation = CpuIsolation.Mode.AUTO;
 
     @Option(
             names = "--drain-timeout",

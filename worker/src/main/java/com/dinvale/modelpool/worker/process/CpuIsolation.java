@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
  *       slot cannot starve it. The event loop and the ready critical models also rank above the session's other
  *       processes, if the worker may raise priorities.
+ *   <li>Session weight, if the worker has one CPU per slot, leads its session and may raise priorities: while it has
+ *       an exclusive slot, its session ranks above other sessions and kernel threads.
  * </ul>
  */
 public final class CpuIsolation {
@@ -44,17 +46,20 @@ public final class CpuIsolation {
 
     /** How non-critical work is ranked. journal/cpu-isolation.md has the measurements. */
     public enum Mode {
+        /** {@code IDLE} for a worker that has one CPU per slot and leads its session, otherwise {@code NICE}. */
+        AUTO,
         /** Neither affinity nor priorities; for comparisons only, because a load then stretches critical requests. */
         NONE,
         NICE,
         /**
-         * {@code SCHED_IDLE}, which any other thread preempts at once. Off by default, because any other busy process in
-         * the session starves the non-critical models; use it on a machine that runs only workers.
+         * {@code SCHED_IDLE}: the kernel wakes other threads on these CPUs rather than on an exclusive slot's. Any other
+         * busy process in the worker's scheduling group starves the non-critical models.
          */
         IDLE
     }
 
     private final Mode mode;
+    private final SchedulingSession session = new SchedulingSession(Path.of("/proc/self"));
 
     /** Empty if slots are not bound to CPUs. */
     private final int[] cpuBySlot;
@@ -64,12 +69,12 @@ public final class CpuIsolation {
 
     /** {@code rotation} varies the CPU of slot 0, so that workers that do share their CPUs spread their reserves. */
     public CpuIsolation(Mode mode, int slotCount, int rotation) {
-        this.mode = mode;
         int[] cpus = Linux.getAffinity().stream().toArray();
         cpuBySlot = new int[mode != Mode.NONE && cpus.length == slotCount && slotCount > 1 ? slotCount : 0];
         for (int index = 0; index < cpuBySlot.length; index++) {
             cpuBySlot[index] = cpus[Math.floorMod((long) index + rotation, slotCount)];
         }
+        this.mode = mode != Mode.AUTO ? mode : bindsSlots() && session.isOwned() ? Mode.IDLE : Mode.NICE;
     }
 
     boolean bindsSlots() {
@@ -114,6 +119,10 @@ public final class CpuIsolation {
         loaderThreadIds.add(threadId);
         setPriority(threadId, false);
         bindThread(threadId, loaderSlots);
+    }
+
+    void updateSessionWeight(boolean hasExclusiveSlots) {
+        session.setRaised(hasExclusiveSlots);
     }
 
     void setLoaderSlots(BitSet slots) {

@@ -124,7 +124,10 @@ public final class ModelProcesses implements AutoCloseable {
                 loaderSlots.or(process.getExclusiveSlots());
             }
         }
-        launcher.execute(() -> isolation.setLoaderSlots(loaderSlots));
+        launcher.execute(() -> {
+            isolation.setLoaderSlots(loaderSlots);
+            isolation.updateSessionWeight(sharedSlots.cardinality() < command.getSlotCount());
+        });
     }
 
     /** Kills every process. */
