@@ -39,7 +39,8 @@ class ChunkWriterTest {
                         index,
                         ByteBuffer.wrap(content, (int) manifest.getChunkOffset(index), manifest.getChunkLength(index)));
             }
-            assertThat(writer.getAllocatedBytes()).isEqualTo((long) manifest.getChunkCount() * manifest.getChunkBytes());
+            assertThat(writer.getAllocatedBytes())
+                    .isEqualTo((long) manifest.getChunkCount() * manifest.getChunkBytes());
         }
         assertThat(Arrays.mismatch(Files.readAllBytes(file), content)).isEqualTo(-1);
     }
