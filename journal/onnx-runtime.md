@@ -8,7 +8,7 @@
 
 **It extracts its 35 MB library to a new temporary directory in every process,** and deletes it in a shutdown hook, which a killed replica never runs. A worker's model processes now share one copy in its data directory.
 
-**The Java API has no unsigned types above 8 bits.** Outputs are read as raw bytes and work. A model with such an input fails to load, with the cause.
+**The Java API has no unsigned types above 8 bits.** Outputs are read as raw bytes and work. At first a model with such an input failed to load. Rewriting the graph with a `Cast` would run something other than the approved bytes, and the C API would need the same non-public constructor to hand its tensor to `OrtSession.run`. The JNI function under `createTensor` already takes any ONNX element type, so `OnnxInternals` calls it directly for these three.
 
 ## Enforcing `memory`
 

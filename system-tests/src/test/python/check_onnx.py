@@ -19,9 +19,9 @@ from onnx import TensorProto, helper, numpy_helper
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
 Tensors = dict[str, NDArray[Any]]
-INPUT_TYPES = ["BOOL", "UINT8", "INT8", "INT16", "INT32", "INT64", "FLOAT16", "FLOAT", "DOUBLE", "STRING"]
+UNSIGNED_TYPES = ["UINT8", "UINT16", "UINT32", "UINT64"]
+INPUT_TYPES = ["BOOL", *UNSIGNED_TYPES, "INT8", "INT16", "INT32", "INT64", "FLOAT16", "FLOAT", "DOUBLE", "STRING"]
 TEXTS = ["", "reçu 請求書", "\U0001f9fe"]
-OUTPUT_ONLY_TYPES = ["UINT16", "UINT32", "UINT64"]
 
 
 def save_graph(graph: onnx.GraphProto, directory: Path) -> None:
@@ -35,9 +35,11 @@ def describe_matrix(name: str, type_name: str) -> onnx.ValueInfoProto:
 
 def create_models(directory: Path) -> None:
     nodes = [helper.make_node("Transpose", [name], [f"out_{name}"]) for name in INPUT_TYPES]
-    nodes += [helper.make_node("Cast", ["UINT8"], [f"out_{n}"], to=getattr(TensorProto, n)) for n in OUTPUT_ONLY_TYPES]
     inputs = [describe_matrix(name, name) for name in INPUT_TYPES]
-    outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES + OUTPUT_ONLY_TYPES]
+    outputs = [describe_matrix(f"out_{name}", name) for name in INPUT_TYPES]
+    # Shows that operators see the highest bit as a value, not as a sign.
+    nodes += [helper.make_node("Cast", [name], [f"wide_{name}"], to=TensorProto.DOUBLE) for name in UNSIGNED_TYPES]
+    outputs += [describe_matrix(f"wide_{name}", "DOUBLE") for name in UNSIGNED_TYPES]
     # Shows the bytes that operators see, which a mere round trip would not.
     constant = numpy_helper.from_array(np.array([TEXTS], dtype=object), "texts")
     nodes.append(helper.make_node("Equal", ["STRING", "texts"], ["matches"]))
@@ -80,6 +82,8 @@ def compare_outputs(protocol: Any, client: Any, directory: Path, model: str, ten
         if expected.dtype == object:
             texts = [item.decode() if isinstance(item, bytes) else item for item in actual.flat]
             assert texts == list(expected.flat), (texts, expected)
+        elif expected.dtype.kind in "iub":
+            np.testing.assert_array_equal(actual, expected)
         else:
             np.testing.assert_allclose(actual, expected, rtol=1e-4, atol=1e-7)
 
@@ -97,6 +101,7 @@ def expect_error(protocol: Any, client: Any, model: str, tensors: Tensors, *frag
 def create_matrices(row_count: int) -> Tensors:
     values = np.random.default_rng(2).integers(100, size=(row_count, 3))
     tensors = {n: values.astype(helper.tensor_dtype_to_np_dtype(getattr(TensorProto, n))) for n in INPUT_TYPES}
+    tensors |= {name: ~tensors[name] for name in UNSIGNED_TYPES}
     tensors["STRING"] = np.array([TEXTS, ["a", "b", "c"]], dtype=object)[:row_count]
     return tensors
 

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.artifact;
 
+import java.util.function.Supplier;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -33,15 +35,20 @@ public interface ArtifactStore extends AutoCloseable {
     static ArtifactStore open(StoreLocation location, Security security, @Nullable String token) {
         return location.isS3()
                 ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), token);
+                : new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), () -> token);
     }
 
     /** Opens the store for a caller that has no certificate. */
     static ArtifactStore openAsClient(StoreLocation location, @Nullable Path authorityFile, @Nullable String token) {
+        return openWithCredentials(location, authorityFile, () -> token);
+    }
+
+    /** Opens the store for a caller that has no certificate; {@code credentials} is called for every request. */
+    static ArtifactStore openWithCredentials(StoreLocation location, @Nullable Path authorityFile, Supplier<@Nullable String> credentials) {
         SSLContext context = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
         return location.isS3()
                 ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> Optional.ofNullable(context), token);
+                : new StoreClient(location.url(), () -> Optional.ofNullable(context), credentials);
     }
 
     /** Returns once the file is durable in the store. Pushing it again replaces a damaged copy. */
@@ -71,6 +78,11 @@ public interface ArtifactStore extends AutoCloseable {
 
     /** Deletes an artifact and returns true, unless it is absent or was pushed or looked up within {@code minimumIdleTime}. */
     boolean deleteArtifact(String digest, Duration minimumIdleTime);
+
+    /** Returns a {@link StoreGrant}; empty if the store does not accept {@code rootToken}, which S3 never does. */
+    default Optional<String> requestGrant(String rootToken, StoreGrant.Access access) {
+        return Optional.empty();
+    }
 
     ChunkManifest readManifest(String digest);
 

@@ -1,5 +1,20 @@
 package com.dinvale.modelpool.artifact;
 
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.util.List;
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import com.dinvale.modelpool.api.Digests;
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import static org.assertj.core.api.Assertions.*;
 
 import com.dinvale.modelpool.api.*;
@@ -119,6 +134,24 @@ class StoreNodeTest {
             }
         }
         assertThat(fleet.client.listArtifacts()).hasSize(1);
+    }
+
+    @Test
+    void grantAllowsOnlyItsAccessUntilItExpires() throws IOException {
+        Path file = fleet.writeFile(SIZE, 2);
+        String read = fleet.client.requestGrant(TransferFleet.TOKEN, StoreGrant.Access.READ).orElseThrow();
+        String write = fleet.client.requestGrant(TransferFleet.TOKEN, StoreGrant.Access.WRITE).orElseThrow();
+        String expired = new StoreGrant(StoreGrant.Access.WRITE, Instant.now().getEpochSecond()).formatCredential(TransferFleet.TOKEN);
+        for (String credential : List.of(read, read.replace("READ", "WRITE"), expired)) {
+            try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, credential)) {
+                assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");
+            }
+        }
+        assertThat(fleet.client.requestGrant(write, StoreGrant.Access.WRITE)).isEmpty();
+        try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, write)) {
+            store.pushFile(file);
+        }
+        assertThat(fleet.client.listArtifacts()).hasSize(2);
     }
 
     @Test

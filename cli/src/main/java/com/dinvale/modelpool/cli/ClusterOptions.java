@@ -55,6 +55,10 @@ public final class ClusterOptions {
         return authorityFile != null || local == null ? authorityFile : local.findAuthorityFile();
     }
 
+    public boolean hasControllers() {
+        return controllers != null || directory != null;
+    }
+
     public AdminClient createAdminClient() {
         List<Address> addresses = controllers != null
                 ? controllers

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -50,7 +51,8 @@ public final class ControllerNode implements RunningNode {
     private final MemberSupervisor supervisor;
     private final MemberRoutes memberRoutes;
     private final ArtifactLookup artifacts;
-    private final Map<String, String> storeLocation;
+    private final StoreAccessRoutes storeRoutes;
+    private final PolicyCollector policyCollector = new PolicyCollector(loop);
     private final ControllerMetrics metrics;
     private final PlacementMetrics placementMetrics = new PlacementMetrics();
     private volatile @Nullable LeaderTerm term;
@@ -67,9 +69,9 @@ public final class ControllerNode implements RunningNode {
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
-        memberRoutes = new MemberRoutes(new EpochOperations(supervisor), loop, adminExecutor);
         artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
-        storeLocation = settings.storeLocation();
+        memberRoutes = new MemberRoutes(new EpochOperations(supervisor), policyCollector::collectPolicies, artifacts, loop, adminExecutor);
+        storeRoutes = new StoreAccessRoutes(settings.storeLocation(), settings.grantIssuer(), adminExecutor);
         metrics = new ControllerMetrics(supervisor, () -> term);
 
         LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
@@ -144,7 +146,7 @@ public final class ControllerNode implements RunningNode {
         new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor)
                 .registerRoutes(next.getRoutes());
         new CredentialRoutes(next).registerRoutes(next.getRoutes());
-        next.getRoutes().addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(storeLocation));
+        storeRoutes.registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;
     }
@@ -155,6 +157,9 @@ public final class ControllerNode implements RunningNode {
     }
 
     private void handleHello(NodeConnection connection) {
+ if (policyCollector.claimConnection(connection)) {
+ return;
+ }
         LeaderTerm current = checkLeadership();
         if (current == null) {
             connection.redirectNode(supervisor.getLeaderLinkAddress(), "");

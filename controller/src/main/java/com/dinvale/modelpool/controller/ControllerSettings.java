@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import java.util.Optional;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.transport.NodeSettings;
@@ -14,6 +16,7 @@ import java.util.function.Function;
  * @param peers the Raft address of every controller, this one included, by id
  * @param storeLocation the body of {@code GET /v1/store}, by which client commands find the store; no credentials
  * @param artifactFinder looks digests up in the store; it blocks, and throws if the store is down
+ * @param grantIssuer requests a grant from the store; it blocks
  */
 public record ControllerSettings(
         NodeSettings node,
@@ -22,4 +25,4 @@ public record ControllerSettings(
         Map<String, Address> peers,
         Path adminTokenFile,
         Map<String, String> storeLocation,
-        Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder) {}
+        Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder, Function<StoreGrant.Access, Optional<String>> grantIssuer) {}

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyRequest;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -28,6 +30,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private @Nullable Link<ControllerMessage> link;
     private Scheduler.Timer helloTimer = () -> {};
     private @Nullable SessionRegistry registry;
+    private @Nullable Consumer<Policy> policyReceiver;
     private NodeHello hello = NodeHello.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
@@ -41,7 +44,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private long lastSendNanos;
     private int silentTickCount;
 
-    /** {@code helloHandler} must call {@link #beginSession} or {@link #redirectNode}. */
+    /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy} or {@link #redirectNode}. */
     NodeConnection(Scheduler scheduler, Consumer<NodeConnection> helloHandler) {
         this.scheduler = scheduler;
         this.helloHandler = helloHandler;
@@ -71,6 +74,11 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
             return;
         }
         helloTimer.cancel();
+        if (policyReceiver != null) {
+            policyReceiver.accept(message.getPolicy());
+            close();
+            return;
+        }
         hello = message.getHello();
         NodeRole certifiedRole = link == null ? null : TlsCredentials.findPeerRole(link.getChannel());
         if (hello.getNodeId().isEmpty() || hello.getRoleCase() == NodeHello.RoleCase.ROLE_NOT_SET) {
@@ -97,6 +105,13 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     void beginSession(SessionRegistry owner) {
         registry = owner;
         excerpts = hello.getAcceptsPolicyExcerpts() ? new ExcerptFeed() : null;
+    }
+
+    /** Asks the node for its policy, and then closes the link. */
+    void requestPolicy(Consumer<Policy> receiver) {
+        policyReceiver = receiver;
+        helloTimer = scheduler.schedule(HELLO_TIMEOUT_NANOS, this::close);
+        send(ControllerMessage.newBuilder().setPolicyRequest(PolicyRequest.getDefaultInstance()).build());
     }
 
     void redirectNode(String leaderAddress, String errorMessage) {

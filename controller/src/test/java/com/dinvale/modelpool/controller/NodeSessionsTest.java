@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
@@ -84,7 +85,7 @@ class NodeSessionsTest {
                                 digest -> ApprovedArtifact.newBuilder()
                                         .setDigest(digest)
                                         .setSizeBytes(1 << 20)
-                                        .build()))));
+                                        .build())), _ -> Optional.empty()));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }

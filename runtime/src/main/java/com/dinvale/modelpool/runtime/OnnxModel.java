@@ -51,7 +51,6 @@ final class OnnxModel implements Model {
         } catch (OrtException e) {
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
         }
-        signature.inputs().forEach(OnnxTensors::checkInputType);
     }
 
     /**

@@ -39,7 +39,6 @@ final class OnnxStrings {
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final long API = findApi();
-    private static final Method GET_NATIVE_HANDLE = findHandleGetter();
 
     private OnnxStrings() {}
 
@@ -116,16 +115,6 @@ final class OnnxStrings {
         return callFunction(readFunction(callFunction(getApiBase, 0, 0, 0, 0, 0), 0), API_VERSION, 0, 0, 0, 0);
     }
 
-    private static Method findHandleGetter() {
-        try {
-            Method getter = OnnxTensorLike.class.getDeclaredMethod("getNativeHandle");
-            getter.setAccessible(true);
-            return getter;
-        } catch (NoSuchMethodException e) {
-            throw new LinkageError("this version of ONNX Runtime has no OnnxTensorLike.getNativeHandle", e);
-        }
-    }
-
     private static MemorySegment readFunction(long table, int index) {
         return MemorySegment.ofAddress(table)
                 .reinterpret((index + 1) * ADDRESS.byteSize())
@@ -133,13 +122,8 @@ final class OnnxStrings {
     }
 
     private static void callApi(int index, OnnxTensor tensor, long first, long second, long third, long fourth) {
-        try {
-            long value = (Long) GET_NATIVE_HANDLE.invoke(tensor);
-            if (callFunction(readFunction(API, index), value, first, second, third, fourth) != 0) {
-                throw new OperationFailedException("function " + index + " of OrtApi failed on a string tensor");
-            }
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot read the native handle of a tensor", e);
+        if (callFunction(readFunction(API, index), OnnxInternals.getNativeHandle(tensor), first, second, third, fourth) != 0) {
+            throw new OperationFailedException("function " + index + " of OrtApi failed on a string tensor");
         }
     }
 

@@ -18,6 +18,9 @@ import java.util.List;
 /** Converts between the protocol's tensors and ONNX Runtime's. */
 final class OnnxTensors {
     private static final int ALIGNMENT_BYTES = 64;
+    private static final String TYPE_PREFIX = "ONNX_TENSOR_ELEMENT_DATA_TYPE_";
+    /** Those for which {@link OnnxJavaType} has no constant. */
+    private static final List<DataType> UNSIGNED_TYPES = List.of(DataType.UINT16, DataType.UINT32, DataType.UINT64);
 
     private OnnxTensors() {}
 
@@ -33,7 +36,7 @@ final class OnnxTensors {
     }
 
     private static DataType getDataType(String name, TensorInfo tensor) {
-        String type = tensor.onnxType.name().replace("ONNX_TENSOR_ELEMENT_DATA_TYPE_", "");
+        String type = tensor.onnxType.name().replace(TYPE_PREFIX, "");
         return switch (type) {
             case "FLOAT16" -> DataType.FP16;
             case "BFLOAT16" -> DataType.BF16;
@@ -48,13 +51,6 @@ final class OnnxTensors {
         };
     }
 
-    static void checkInputType(Signature.Entry input) {
-        if (List.of(DataType.UINT16, DataType.UINT32, DataType.UINT64).contains(input.dataType())) {
-            throw new InvalidInputException("input '" + input.name() + "' has datatype " + input.dataType()
-                    + ", which ONNX Runtime's Java API cannot pass; declare a signed type and add a Cast");
-        }
-    }
-
     /** The result uses memory of {@code arena}, because kernels need an alignment that a frame does not have. */
     static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
         if (input.getDataType() == DataType.BYTES) {
@@ -65,6 +61,9 @@ final class OnnxTensors {
                 .order(ByteOrder.nativeOrder())
                 .put(input.getData())
                 .flip();
+        if (UNSIGNED_TYPES.contains(input.getDataType())) {
+            return OnnxInternals.createTensor(aligned, input.getShape(), TensorInfo.OnnxTensorType.valueOf(TYPE_PREFIX + input.getDataType()));
+        }
         OnnxJavaType type = switch (input.getDataType()) {
             case FP16 -> OnnxJavaType.FLOAT16;
             case BF16 -> OnnxJavaType.BFLOAT16;

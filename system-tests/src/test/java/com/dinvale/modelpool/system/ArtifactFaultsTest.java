@@ -1,5 +1,13 @@
 package com.dinvale.modelpool.system;
 
+import org.junit.jupiter.api.Test;
+import com.dinvale.modelpool.launcher.SyntheticArtifact;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import com.dinvale.modelpool.launcher.ClusterSpec;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -156,6 +164,21 @@ class ArtifactFaultsTest {
                         file.toString())
                 .requireSuccess();
         assertThat(resolveFile(storeId, "v1/sha256", output.split(" ", 2)[0])).hasSameBinaryContentAs(file);
+    }
+
+    @Test
+    void namedTokenPushesOnlyWithTheRoleChangeAndUntilItIsRevoked(@TempDir Path tokens) throws IOException {
+        String file = Files.writeString(tokens.resolve("named.model"), "named").toString();
+        for (String role : List.of("view", "change")) {
+            cluster.runCommand("tokens", "create", role, "--role", role, "-o", tokens.resolve(role).toString()).requireSuccess();
+        }
+        String viewToken = tokens.resolve("view").toString();
+        String changeToken = tokens.resolve("change").toString();
+        assertThat(cluster.runCommand("push", file, "--token-file", viewToken).errors()).contains("may only view");
+        String digest = cluster.runCommand("push", file, "--token-file", changeToken).requireSuccess().split(" ")[0];
+        assertThat(cluster.runCommand("artifacts", "list", "--token-file", viewToken).requireSuccess()).contains(digest);
+        cluster.runCommand("tokens", "revoke", "change").requireSuccess();
+        assertThat(cluster.runCommand("push", file, "--token-file", changeToken).errors()).contains("HTTP 401");
     }
 
     @Test

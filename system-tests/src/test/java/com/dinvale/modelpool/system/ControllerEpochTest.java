@@ -35,9 +35,7 @@ class ControllerEpochTest {
                             .status())
                     .isEqualTo(409);
 
-            fixture.killNodes(fixture.getIds());
-            fixture.getIds().forEach(id -> cluster.getProcesses().startNode(id, true));
-            fixture.getIds().forEach(id -> fixture.waitForCause(id, "modelpool bootstrap"));
+            eraseControllers(fixture);
             assertThat(cluster.getAdminClient()
                             .sendRequest("GET", "/v1/pool", null)
                             .status())
@@ -70,6 +68,44 @@ class ControllerEpochTest {
             cluster.runCommand("snapshot", "restore", backup.toString()).requireSuccess();
             fixture.assertValueEverywhere(100);
         }
+    }
+
+    @Test
+    void forcedRestoreKeepsTheRevocationsThatTheGatewaysKnow() {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
+            TestCluster cluster = fixture.cluster;
+            String revoked = cluster.pushModel("revoked", 1, 0);
+            String current = cluster.pushModel("current", 1, 0);
+            String pool = "models: [{name: triage, approved_digests: ['%s'], quota: {rate: 10}}]";
+            cluster.applyPool(pool.formatted(revoked));
+            cluster.runCommand("keys", "create", "leaked", "--models", "triage").requireSuccess();
+            cluster.runCommand("tokens", "create", "dashboard").requireSuccess();
+            String backup = directory.resolve("backup.json").toString();
+            cluster.runCommand("snapshot", "save", backup).requireSuccess();
+            cluster.applyPool(pool.formatted(current));
+            cluster.runCommand("keys", "revoke", "leaked").requireSuccess();
+
+            eraseControllers(fixture);
+            assertThat(cluster.runCommand("snapshot", "restore", "--force", backup).errors()).contains(revoked, "--keep-models");
+            cluster.runCommand("snapshot", "restore", "--force", "--keep-models", backup).requireSuccess();
+            assertThat(fixture.readPool("controller-0").toString()).contains(current).doesNotContain(revoked);
+            assertThat(cluster.runCommand("keys", "list").requireSuccess()).doesNotContain("leaked");
+            assertThat(cluster.runCommand("tokens", "list").requireSuccess()).contains("dashboard");
+            assertThat(cluster.runCommand("snapshot", "restore", backup).errors()).contains("needs reapprove");
+
+            // Without any log or backup, the gateways alone supply the pool.
+            cluster.applyPool(pool.formatted(current).replace("10}", "20}"));
+            eraseControllers(fixture);
+            cluster.runCommand("snapshot", "restore", "--force").requireSuccess();
+            fixture.assertValueEverywhere(20);
+        }
+    }
+
+    private static void eraseControllers(ControllerFixture fixture) {
+        fixture.killNodes(fixture.getIds());
+        fixture.getIds().forEach(id -> fixture.cluster.getProcesses().startNode(id, true));
+        fixture.getIds().forEach(id -> fixture.waitForCause(id, "modelpool bootstrap"));
     }
 
     @Test

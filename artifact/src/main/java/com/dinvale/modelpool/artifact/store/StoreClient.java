@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.store;
 
+import java.nio.charset.StandardCharsets;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -44,22 +45,22 @@ public final class StoreClient implements ArtifactStore {
 
     private final URI url;
     private final Supplier<Optional<SSLContext>> tlsContexts;
-    private final @Nullable String token;
+    private final Supplier<@Nullable String> credentials;
     private @Nullable HttpClient http;
 
-    /** {@code tlsContexts} is called again after a TLS failure, so that rotated certificates take effect. */
-    public StoreClient(URI url, Supplier<Optional<SSLContext>> tlsContexts, @Nullable String token) {
+    /** {@code tlsContexts} is called again after a TLS failure, so that rotated certificates take effect; {@code credentials} for every request. */
+    public StoreClient(URI url, Supplier<Optional<SSLContext>> tlsContexts, Supplier<@Nullable String> credentials) {
         this.url = url;
         this.tlsContexts = tlsContexts;
-        this.token = token;
+        this.credentials = credentials;
     }
 
     public static Optional<SSLContext> createNodeContext(Security security) {
-        TlsCredentials credentials = security.getCredentials();
-        if (credentials == null) {
+        TlsCredentials tls = security.getCredentials();
+        if (tls == null) {
             return Optional.empty();
         }
-        Path directory = credentials.getDirectory();
+        Path directory = tls.getDirectory();
         try {
             return Optional.of(((JdkSslContext) SslContextBuilder.forClient()
                             .sslProvider(SslProvider.JDK)
@@ -145,8 +146,19 @@ public final class StoreClient implements ArtifactStore {
         return sendRequest(createRequest("/" + digest)).body();
     }
 
+    @Override
+    public Optional<String> requestGrant(String rootToken, StoreGrant.Access access) {
+        HttpResponse<InputStream> response = sendRequest(createRequest(StoreRoutes.GRANTS_PATH + "?access=" + access, rootToken).POST(BodyPublishers.noBody()), 401);
+        String body = new String(readBody(response), StandardCharsets.UTF_8);
+        return response.statusCode() == 200 ? Optional.of(body) : Optional.empty();
+    }
+
     private HttpRequest.Builder createRequest(String suffix) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(StoreRoutes.ARTIFACTS_PATH + suffix))
+        return createRequest(StoreRoutes.ARTIFACTS_PATH + suffix, credentials.get());
+    }
+
+    private HttpRequest.Builder createRequest(String target, @Nullable String token) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(target))
                 .timeout(REPLY_TIMEOUT);
         return token == null ? request : request.header("Authorization", "Bearer " + token);
     }

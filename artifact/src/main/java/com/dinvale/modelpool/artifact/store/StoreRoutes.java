@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.artifact.store;
 
+import java.util.Locale;
+import java.time.Instant;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
@@ -32,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** What the store's connections share: access control, the bandwidth cap, and the routes without a streamed body. */
 public final class StoreRoutes {
     public static final String ARTIFACTS_PATH = "/v1/artifacts";
+    static final String GRANTS_PATH = "/v1/grants";
     /** As many as fit the request line. */
     static final int MAX_RETAIN_DIGESTS = 400;
 
@@ -83,20 +86,26 @@ public final class StoreRoutes {
         boolean write = call.method().equals(HttpMethod.PUT) || call.method().equals(HttpMethod.DELETE);
         boolean node =
                 security.getCredentials() == null || (call.peerRole() != null && call.peerRole() != NodeRole.MONITOR);
-        if (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && !write)) {
+        boolean issuance = call.uri().path().equals(GRANTS_PATH);
+        if (!issuance && (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && !write))) {
             return null;
         }
-        String[] credentials =
-                call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
-        if (credentials.length == 2
-                && credentials[0].equalsIgnoreCase("Bearer")
-                && MessageDigest.isEqual(
-                        credentials[1].getBytes(StandardCharsets.UTF_8),
-                        SecretFiles.readToken(tokenFile).getBytes(StandardCharsets.UTF_8))) {
+        String[] header = call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+        String credential = header.length == 2 && header[0].equalsIgnoreCase("Bearer") ? header[1] : "";
+        String rootToken = SecretFiles.readToken(tokenFile);
+        // A grant that could obtain another would outlive the revocation of its holder's token.
+        StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken);
+        if (MessageDigest.isEqual(credential.getBytes(StandardCharsets.UTF_8), rootToken.getBytes(StandardCharsets.UTF_8))
+                || (grant != null && grant.allowsAccess(write ? StoreGrant.Access.WRITE : StoreGrant.Access.READ, Instant.now()))) {
             return null;
         }
         return HttpReply.createError(
-                401, call.method() + " needs the store's admin token" + (write ? "" : " or a node's certificate"));
+                401, call.method() + " needs the store's admin token" + (issuance ? "" : write ? " or a grant to write" : ", a grant or a node's certificate"));
+    }
+
+    private FullHttpResponse issueGrant(HttpCall call) {
+        StoreGrant grant = new StoreGrant(StoreGrant.Access.valueOf(getParameter(call, "access").toUpperCase(Locale.ROOT)), Instant.now().plus(StoreGrant.LIFETIME).getEpochSecond());
+        return HttpReply.createResponse(200, "text/plain", grant.formatCredential(SecretFiles.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the digest in a path that is exactly that of an artifact's content. */
@@ -119,6 +128,9 @@ public final class StoreRoutes {
         }
         if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(ARTIFACTS_PATH)) {
             return retainArtifacts(getParameter(call, "retain").split(",", -1));
+        }
+        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(GRANTS_PATH)) {
+            return issueGrant(call);
         }
         if (segments.isEmpty()) {
             return endpoints.handleCall(call).join();

@@ -12,8 +12,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "keys",
         description = "Create, list or revoke the keys of inference clients.",
-        subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class})
-public final class KeysCommand {
+        subcommands = {KeysCommand.Create.class, CredentialCommands.ListAll.class, CredentialCommands.Revoke.class})
+public final class KeysCommand implements CredentialCommands.Parent {
     @Command(name = "create", description = "Create a key and print it. It cannot be shown again.")
     static final class Create extends CreateSecretCommand {
         @Parameters(paramLabel = "NAME")
@@ -33,25 +33,13 @@ public final class KeysCommand {
         }
     }
 
-    @Command(name = "list", description = "List the keys.")
-    static final class ListAll extends AdminCommand {
-        @Override
-        protected void runCommand(AdminClient client) {
-            printTable(client.getJson("/v1/keys"), "keys", "name", "models");
-        }
+    @Override
+    public String getKind() {
+        return "key";
     }
 
-    @Command(name = "revoke", description = "Revoke a key. Once this succeeds, no gateway accepts it.")
-    static final class Revoke extends AdminCommand {
-        @Parameters(paramLabel = "NAME")
-        String name = "";
-
-        @Override
-        protected void runCommand(AdminClient client) {
-            printResult(
-                    client.sendRequest("DELETE", "/v1/keys/" + encodeUriPart(name), null)
-                            .requireSuccess(),
-                    "Revoked key " + name + ".");
-        }
+    @Override
+    public String getScopeField() {
+        return "models";
     }
 }

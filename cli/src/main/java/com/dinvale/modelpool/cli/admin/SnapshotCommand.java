@@ -57,7 +57,7 @@ public final class SnapshotCommand {
         @Parameters(
                 arity = "0..1",
                 paramLabel = "FILE",
-                description = "From 'snapshot save'. With --force and no file, the newest surviving log is used.")
+                description = "From 'snapshot save'. With --force and no file, the newest surviving state is used.")
         @Nullable
         Path file;
 
@@ -79,6 +79,9 @@ public final class SnapshotCommand {
         @Option(names = "--reapprove", description = "Allow digests that were revoked after the backup.")
         boolean reapprove;
 
+        @Option(names = "--keep-models", description = "With --force: keep the models of a newer log or of the running gateways, instead of the backup's.")
+        boolean keepModels;
+
         @Override
         protected void runCommand(AdminClient client) {
             if (force && dryRun) {
@@ -87,16 +90,17 @@ public final class SnapshotCommand {
             if (force) {
                 JsonNode result = client.sendRequest(
                                 "POST",
-                                "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove,
+                                "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove + "&keep_models=" + keepModels,
                                 file == null ? null : readBackup(file))
                         .requireSuccess();
+                result.path("warnings").forEach(warning -> System.err.println("modelpool: " + warning.asString()));
                 printResult(
                         result,
                         "Epoch " + result.path("epoch").asLong() + " runs at revision "
                                 + result.path("revision").asLong() + " on " + formatCell(result.path("members"))
                                 + ". Add any other controller with 'modelpool members add'.");
-            } else if (file == null || epoch != 0) {
-                throw new InvalidInputException("without --force, FILE is required and --epoch is not allowed");
+            } else if (file == null || epoch != 0 || keepModels) {
+                throw new InvalidInputException("without --force, FILE is required and --epoch and --keep-models are not allowed");
             } else {
                 printChange(sendChange(
                                 client,

@@ -11,8 +11,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "tokens",
         description = "Create, list or revoke named admin tokens.",
-        subcommands = {TokensCommand.Create.class, TokensCommand.ListAll.class, TokensCommand.Revoke.class})
-public final class TokensCommand {
+        subcommands = {TokensCommand.Create.class, CredentialCommands.ListAll.class, CredentialCommands.Revoke.class})
+public final class TokensCommand implements CredentialCommands.Parent {
     @Command(name = "create", description = "Create a token and print it. It cannot be shown again.")
     static final class Create extends CreateSecretCommand {
         @Parameters(paramLabel = "NAME", description = "Appears in the history as the author.")
@@ -30,25 +30,13 @@ public final class TokensCommand {
         }
     }
 
-    @Command(name = "list", description = "List the named tokens.")
-    static final class ListAll extends AdminCommand {
-        @Override
-        protected void runCommand(AdminClient client) {
-            printTable(client.getJson("/v1/tokens"), "tokens", "name", "role");
-        }
+    @Override
+    public String getKind() {
+        return "token";
     }
 
-    @Command(name = "revoke", description = "Revoke a token.")
-    static final class Revoke extends AdminCommand {
-        @Parameters(paramLabel = "NAME")
-        String name = "";
-
-        @Override
-        protected void runCommand(AdminClient client) {
-            printResult(
-                    client.sendRequest("DELETE", "/v1/tokens/" + encodeUriPart(name), null)
-                            .requireSuccess(),
-                    "Revoked token " + name + ".");
-        }
+    @Override
+    public String getScopeField() {
+        return "role";
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.artifact;
 
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoredArtifact;
@@ -37,9 +38,13 @@ public final class ArtifactsCommand {
 
         abstract int runTask(ArtifactStore store);
 
+        StoreGrant.Access getAccess() {
+            return StoreGrant.Access.READ;
+        }
+
         @Override
         public final Integer call() {
-            try (ArtifactStore store = storeOptions.openStore(cluster)) {
+            try (ArtifactStore store = storeOptions.openStore(cluster, getAccess())) {
                 int status = runTask(store);
                 if (json) {
                     System.out.println(report.toPrettyString());
@@ -143,7 +148,7 @@ public final class ArtifactsCommand {
             description =
                     "Delete the artifacts that no model approves and that nobody has pushed or approved recently.")
     static final class Collect extends StoreTask {
-        /** Far longer than an approval takes from its lookup in the store to its commit. */
+        /** Twice the time for which the leader accepts a lookup in the store as the basis of an approval. */
         private static final Duration LOWEST_MINIMUM_AGE = Duration.ofMinutes(10);
 
         @Option(
@@ -156,16 +161,22 @@ public final class ArtifactsCommand {
         boolean dryRun;
 
         @Override
+        StoreGrant.Access getAccess() {
+            return dryRun ? StoreGrant.Access.READ : StoreGrant.Access.WRITE;
+        }
+
+        @Override
         int runTask(ArtifactStore store) {
             if (minimumAge.compareTo(LOWEST_MINIMUM_AGE) < 0) {
                 throw new InvalidInputException("--min-age is " + minimumAge.toSeconds()
                         + " s; it must be at least 10m, so that an approval under way keeps its artifact");
             }
+            List<StoredArtifact> artifacts = store.listArtifacts();
             long startNanos = System.nanoTime();
             Map<String, List<String>> approvals = readApprovals();
             long totalBytes = 0;
             int count = 0;
-            for (StoredArtifact artifact : store.listArtifacts()) {
+            for (StoredArtifact artifact : artifacts) {
                 // The age counts back from the read of the approvals, however long ago that is by now.
                 Duration idleTime = minimumAge.plusNanos(System.nanoTime() - startNanos);
                 if (!approvals.containsKey(artifact.digest())

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.artifact;
 
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.UploadSource;
 import com.dinvale.modelpool.cli.ClusterOptions;
@@ -27,7 +28,7 @@ public final class PushCommand implements Runnable {
     @Override
     public void run() {
         files.forEach(UploadSource::checkFile);
-        try (ArtifactStore store = storeOptions.openStore(cluster)) {
+        try (ArtifactStore store = storeOptions.openStore(cluster, StoreGrant.Access.WRITE)) {
             files.stream()
                     .gather(Gatherers.mapConcurrent(
                             ArtifactStore.CONCURRENT_TRANSFERS,

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.artifact;
 
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreLocation;
@@ -60,7 +61,7 @@ public class StoreOptions {
     }
 
     /** Opens the store for a client command; without {@code --store}, the local cluster's or the leader's. */
-    ArtifactStore openStore(ClusterOptions cluster) {
+    ArtifactStore openStore(ClusterOptions cluster, StoreGrant.Access access) {
         ClusterManifest manifest = cluster.findManifest();
         if (url == null && manifest != null) {
             url = manifest.store();
@@ -73,7 +74,15 @@ public class StoreOptions {
             }
         }
         StoreLocation location = createLocation();
-        return ArtifactStore.openAsClient(
-                location, cluster.findAuthorityFile(), location.isS3() ? null : cluster.readToken());
+        if (location.isS3()) {
+            return ArtifactStore.openAsClient(location, null, null);
+        }
+        ArtifactStore store = ArtifactStore.openAsClient(location, cluster.findAuthorityFile(), cluster.readToken());
+        // The root token needs no controller. The store does not know named tokens, so the leader vouches for those.
+        if (!cluster.hasControllers() || store.requestGrant(cluster.readToken(), access).isPresent()) {
+            return store;
+        }
+        store.close();
+        return ArtifactStore.openWithCredentials(location, cluster.findAuthorityFile(), new LeaderGrants(cluster.createAdminClient(), access));
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.node;
 
+import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
@@ -67,7 +68,7 @@ public final class ControllerCommand extends NodeCommand {
                 addresses,
                 adminTokenFile,
                 store.describeLocation(),
-                artifacts::findArtifacts));
+                artifacts::findArtifacts, access -> artifacts.requestGrant(SecretFiles.readToken(adminTokenFile), access)));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.node;
 
+import picocli.CommandLine.Mixin;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.core.routing.DispatchPolicy;
@@ -16,22 +17,11 @@ import picocli.CommandLine.Option;
 /** {@code modelpool gateway}. */
 @Command(name = "gateway", description = "Run a gateway, which admits inference requests and routes them to workers.")
 public final class GatewayCommand extends NodeCommand {
-    @Option(
-            names = "--controllers",
-            required = true,
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "Link addresses of the controllers.")
-    List<Address> controllers = List.of();
+    @Mixin
+    LinkOptions links = new LinkOptions(8002);
 
     @Option(names = "--grpc-port", paramLabel = "PORT", description = "Port for gRPC (default: ${DEFAULT-VALUE}).")
     int grpcPort = 8001;
-
-    @Option(
-            names = "--link-port",
-            paramLabel = "PORT",
-            description = "Port for other gateways (default: ${DEFAULT-VALUE}).")
-    int linkPort = 8002;
 
     @Option(names = "--allow-anonymous", description = "Off loopback, accept inference without a client key.")
     boolean allowAnonymous;
@@ -71,8 +61,8 @@ public final class GatewayCommand extends NodeCommand {
                 settings,
                 new GatewaySettings(
                         grpcPort,
-                        linkPort,
-                        controllers,
+                        links.port,
+                        links.controllers,
                         allowAnonymous,
                         new RoutingOptions(settings.id(), dispatch, hedging),
                         drainTimeout,

@@ -24,16 +24,8 @@ import picocli.CommandLine.Option;
 public final class WorkerCommand extends NodeCommand {
     private static final int MAX_SLOTS = 1024;
 
-    @Option(
-            names = "--controllers",
-            required = true,
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "Link addresses of the controllers.")
-    List<Address> controllers = List.of();
-
-    @Option(names = "--link-port", paramLabel = "PORT", description = "Port for gateways (default: ${DEFAULT-VALUE}).")
-    int linkPort = 8201;
+    @Mixin
+    LinkOptions links = new LinkOptions(8201);
 
     @Option(
             names = "--slots",
@@ -103,8 +95,8 @@ public final class WorkerCommand extends NodeCommand {
         return WorkerNode.start(
                 settings,
                 new WorkerSettings(
-                        linkPort,
-                        controllers,
+                        links.port,
+                        links.controllers,
                         transfer.createSettings(memory),
                         zone,
                         slots,

@@ -1,5 +1,11 @@
 package com.dinvale.modelpool.controller.admin;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.api.proto.Policy;
+import java.time.Duration;
+import java.util.stream.Collectors;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.controller.raft.Futures;
 import java.util.List;
@@ -8,10 +14,47 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** Looks digests up in the store, off the event loop. */
+/**
+ * Looks digests up in the store, off the event loop. A lookup restarts an artifact's idle time, which protects it from
+ * {@code artifacts gc} until its approval is committed.
+ */
 public final class ArtifactLookup {
+    /** Half of the lowest {@code --min-age} of {@code artifacts gc}. */
+    private static final Duration MAX_RESULT_AGE = Duration.ofMinutes(5);
+
     private final Function<List<String>, Map<String, ApprovedArtifact>> finder;
     private final Executor executor;
+
+    /** The artifacts that the store had among {@code digests}, in a lookup that began at {@code startNanos}. */
+    record Result(Set<String> digests, Map<String, ApprovedArtifact> found, long startNanos) {
+        /** Returns the artifacts that {@code change} may approve: those that {@code current} or this lookup protects. */
+        Map<String, ApprovedArtifact> collectArtifacts(PoolChange change, Policy current, long nowNanos) {
+            Map<String, ApprovedArtifact> artifacts = PoolChange.indexArtifacts(current);
+            List<String> newDigests = change.selectNewDigests(artifacts.keySet());
+            if (!digests.containsAll(newDigests)) {
+                throw new IncompleteException(Stream.concat(digests.stream(), newDigests.stream()).collect(Collectors.toSet()));
+            }
+            if (!newDigests.isEmpty() && nowNanos - startNanos > MAX_RESULT_AGE.toNanos()) {
+                throw new AdminException(503, "nothing has changed, because the lookup in the store is over " + MAX_RESULT_AGE.toSeconds() + " s old; repeat the request");
+            }
+            found.forEach(artifacts::putIfAbsent);
+            return artifacts;
+        }
+    }
+
+    /** A digest was not looked up because it was approved, and a concurrent change has revoked it since. */
+    static final class IncompleteException extends RuntimeException {
+        private final Set<String> requiredDigests;
+
+        private IncompleteException(Set<String> requiredDigests) {
+            this.requiredDigests = requiredDigests;
+        }
+
+        /** Includes the digests of the earlier lookup, so that repeated lookups terminate. */
+        Set<String> getRequiredDigests() {
+            return requiredDigests;
+        }
+    }
 
     public ArtifactLookup(Function<List<String>, Map<String, ApprovedArtifact>> finder, Executor executor) {
         this.finder = finder;

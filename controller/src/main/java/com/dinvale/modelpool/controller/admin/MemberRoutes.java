@@ -1,5 +1,10 @@
 package com.dinvale.modelpool.controller.admin;
 
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
@@ -28,16 +33,23 @@ import tools.jackson.databind.JsonNode;
 public final class MemberRoutes {
     public static final int MAX_MEMBERS = 7;
 
+    private static final long LOOKUP_TIMEOUT_SECONDS = 10;
+
     private final EpochOperations operations;
+    private final Supplier<Map<String, Policy>> gatewayPolicies;
+    private final ArtifactLookup store;
     private final Executor loop;
     private final Executor executor;
 
     record MemberView(
             String id, String state, String raft, String http, long epoch, long term, long revision, String cause) {}
 
-    record EpochView(String clusterId, long epoch, long revision, List<String> members) {}
+    record EpochView(String clusterId, long epoch, long revision, List<String> members, List<String> warnings) {}
 
-    public MemberRoutes(EpochOperations operations, Executor loop, Executor executor) {
+    /** {@code gatewayPolicies} blocks, and returns the newest policy that running gateways hold, by cluster id. */
+    public MemberRoutes(EpochOperations operations, Supplier<Map<String, Policy>> gatewayPolicies, ArtifactLookup store, Executor loop, Executor executor) {
+        this.gatewayPolicies = gatewayPolicies;
+        this.store = store;
         this.operations = operations;
         this.loop = loop;
         this.executor = executor;
@@ -55,7 +67,7 @@ public final class MemberRoutes {
         routes.addRoute(
                 "POST",
                 "/v1/snapshot/force",
-                request -> CompletableFuture.completedFuture(describeEpoch(forceRestore(request))));
+                request -> CompletableFuture.completedFuture(forceRestore(request)));
         routes.addRoute("GET", "/v1/members", _ -> {
             Map<String, MemberStatus> statuses = operations.pollStatuses();
             return CompletableFuture.completedFuture(Map.of(
@@ -97,12 +109,16 @@ public final class MemberRoutes {
     }
 
     private static EpochView describeEpoch(GroupOrigin origin) {
+ return describeEpoch(origin, List.of());
+}
+
+ private static EpochView describeEpoch(GroupOrigin origin, List<String> warnings) {
         Policy policy = origin.getState().getPolicy();
         return new EpochView(
                 policy.getClusterId(),
                 origin.getGroup().getEpoch(),
                 policy.getRevision(),
-                listIds(origin.getGroup().getMembersList()));
+                listIds(origin.getGroup().getMembersList()), warnings);
     }
 
     private static List<String> listIds(List<ControllerMember> members) {
@@ -156,48 +172,27 @@ public final class MemberRoutes {
         return members;
     }
 
-    private GroupOrigin forceRestore(AdminRequest request) {
+    private EpochView forceRestore(AdminRequest request) {
         Backup backup = request.body().hasRemaining() ? Backup.parseTree(request.parseBody()) : null;
-        boolean reapprove = request.hasFlag("reapprove");
-        HistoryEntry entry = Commands.createHistoryEntry(
-                        request.author(),
-                        "force a new epoch from "
-                                + (backup == null
-                                        ? "the newest surviving log"
-                                        : "a backup of revision "
-                                                + backup.state().policy().getRevision()))
-                .build();
-        return operations.forceEpoch(
-                Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2),
-                surviving -> mergeStates(surviving, backup, reapprove),
-                entry);
+        long minimumEpoch = Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2);
+        ForcedRestore restore = new ForcedRestore(backup == null ? null : backup.state(), gatewayPolicies.get(), request.hasFlag("keep_models"), request.hasFlag("reapprove"));
+        String source = backup == null ? "the newest surviving state" : "a backup of revision " + backup.state().policy().getRevision();
+        GroupOrigin origin = operations.forceEpoch(minimumEpoch, restore::selectState, Commands.createHistoryEntry(request.author(), "force a new epoch from " + source).build());
+        List<String> warnings = new ArrayList<>(checkArtifacts(origin.getState().getPolicy()));
+        if (!restore.gatewayPolicies().containsKey(origin.getState().getPolicy().getClusterId())) {
+            warnings.add("no running gateway has reported its policy; repeat any revocation that the restored state lacks");
+        }
+        return describeEpoch(origin, warnings);
     }
 
-    /** If a newer state survives, the backup supplies only the models, so that it brings back no revoked credential. */
-    private static ReplicatedState mergeStates(
-            @Nullable ReplicatedState surviving, @Nullable Backup backup, boolean reapprove) {
-        if (backup == null) {
-            if (surviving == null) {
-                throw new ChangeRefusedException("no controller that answers has a readable log; give a backup file");
-            }
-            return surviving;
+    /** Returns warnings, because a restore must work without the store, and workers may have a deleted artifact cached. */
+    private List<String> checkArtifacts(Policy policy) {
+        Set<String> missing = new TreeSet<>(PoolChange.indexArtifacts(policy).keySet());
+        try {
+            missing.removeAll(store.findArtifacts(List.copyOf(missing)).orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join().keySet());
+        } catch (CompletionException e) {
+            return List.of("the store has not answered; run 'modelpool artifacts verify' when it does");
         }
-        Policy restored = backup.state().policy().getPolicy();
-        if (surviving == null
-                || !surviving.policy().getPolicy().getClusterId().equals(restored.getClusterId())
-                || surviving.policy().getRevision() < restored.getRevision()) {
-            return backup.state();
-        }
-        new PoolChange(restored.getModelsList(), OptionalLong.empty(), true, reapprove)
-                .checkPreconditions(surviving.policy(), surviving.message().getRevocationsList());
-        StateCommand.Builder command = Commands.createPolicyChange(
-                surviving.policy(),
-                surviving.policy().getPolicy().toBuilder()
-                        .clearModels()
-                        .addAllModels(restored.getModelsList())
-                        .build(),
-                RootToken.NAME,
-                "restore the models of revision " + restored.getRevision());
-        return command == null ? surviving : surviving.applyCommand(command.build());
+        return missing.stream().map(digest -> digest + " is approved, but not in the store; push it again").toList();
     }
 }

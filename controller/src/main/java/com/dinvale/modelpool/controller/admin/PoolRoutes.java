@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.admin;
 
+import java.util.HashSet;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolDiff;
@@ -95,12 +96,13 @@ public final class PoolRoutes {
                 request -> CompletableFuture.completedFuture(getRollout(request.getParameter("model"))));
     }
 
+    /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
     private CompletableFuture<?> getPool() {
-        PolicySnapshot policy = writer.getState().policy();
-        return CompletableFuture.supplyAsync(
-                () -> new PoolFile(
-                                OptionalLong.of(policy.getRevision()),
-                                policy.getPolicy().getModelsList())
+        return writer.commitChange(_ -> null)
+                .thenApplyAsync(
+                state -> new PoolFile(
+                                OptionalLong.of(state.policy().getRevision()),
+                                state.policy().getPolicy().getModelsList())
                         .formatTree(),
                 executor);
     }
@@ -167,27 +169,26 @@ public final class PoolRoutes {
                             return change;
                         },
                         executor)
-                .thenCompose(change -> {
-                    Map<String, ApprovedArtifact> artifacts = new HashMap<>(
-                            PoolChange.indexArtifacts(state.policy().getPolicy()));
-                    return store.findArtifacts(change.selectNewDigests(artifacts.keySet()))
-                            .thenComposeAsync(
-                                    found -> {
-                                        artifacts.putAll(found);
-                                        return commitPool(request, change, artifacts);
-                                    },
-                                    loop);
-                });
+                .thenComposeAsync(change -> lookUpAndCommit(request, change, Set.of()), loop);
     }
 
-    private CompletableFuture<ChangeResult> commitPool(
-            AdminRequest request, PoolChange change, Map<String, ApprovedArtifact> artifacts) {
+    /** Looks up the digests of {@code change} that the pool does not approve, and {@code requiredDigests}. */
+    private CompletableFuture<ChangeResult> lookUpAndCommit(AdminRequest request, PoolChange change, Set<String> requiredDigests) {
+        Set<String> approved = new HashSet<>(PoolChange.indexArtifacts(writer.getState().policy().getPolicy()).keySet());
+        approved.removeAll(requiredDigests);
+        List<String> digests = change.selectNewDigests(approved);
+        long startNanos = loop.getNanos();
+        return store.findArtifacts(digests)
+                .thenComposeAsync(found -> commitPool(request, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)), loop);
+    }
+
+    private CompletableFuture<ChangeResult> commitPool(AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
         boolean dryRun = request.hasFlag("dry_run");
         List<String> changes = new ArrayList<>();
         return writer.commitChange(state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
-                    List<ModelPolicy> models = change.resolveModels(current, artifacts);
+                    List<ModelPolicy> models = change.resolveModels(current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
                     ReserveCheck.checkReserves(current, models, liveWorkers.get());
                     changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
                     StateCommand.Builder command = Commands.createPolicyChange(
@@ -206,16 +207,15 @@ public final class PoolRoutes {
                             ? CompletableFuture.completedFuture(result)
                             : writer.awaitAcknowledgement(result.revision()).thenApply(_ -> result);
                 })
-                .exceptionallyCompose(failure -> {
-                    if (Futures.unwrapFailure(failure) instanceof ReserveCheck.CapacityException
-                            && loop.getNanos() - termStartNanos < RECONNECT_NANOS) {
-                        return CompletableFuture.completedFuture(true)
+                .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
+                    case ArtifactLookup.IncompleteException incomplete -> lookUpAndCommit(request, change, incomplete.getRequiredDigests());
+                    case ReserveCheck.CapacityException _ when loop.getNanos() - termStartNanos < RECONNECT_NANOS ->
+                        CompletableFuture.completedFuture(true)
                                 .thenComposeAsync(
-                                        _ -> commitPool(request, change, artifacts),
+                                        _ -> commitPool(request, change, lookup),
                                         CompletableFuture.delayedExecutor(
                                                 CAPACITY_RETRY_MILLIS, TimeUnit.MILLISECONDS, loop));
-                    }
-                    return CompletableFuture.failedFuture(failure);
+                    default -> CompletableFuture.failedFuture(failure);
                 });
     }
 

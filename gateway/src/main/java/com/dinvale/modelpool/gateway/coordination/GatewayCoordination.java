@@ -1,5 +1,19 @@
 package com.dinvale.modelpool.gateway.coordination;
 
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import io.micrometer.core.instrument.MeterRegistry;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import io.micrometer.core.instrument.Gauge;
+import com.dinvale.modelpool.api.proto.GatewaySpec;
+import io.micrometer.core.instrument.FunctionCounter;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
@@ -156,6 +170,11 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         @Override
         public long getPolicyRevision() {
             return getPolicy().getRevision();
+        }
+
+        @Override
+        public Policy getWholePolicy() {
+            return getPolicy().getPolicy();
         }
 
         @Override

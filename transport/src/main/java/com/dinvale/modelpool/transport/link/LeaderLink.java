@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.transport.link;
 
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
@@ -37,10 +38,15 @@ public final class LeaderLink implements AutoCloseable {
 
         long getPolicyRevision();
 
+ /** Returns the policy that a forced restore may recover. Only a gateway has one. */
+ default Policy getWholePolicy() {
+ return Policy.getDefaultInstance();
+}
+
         /** A session has begun. The leader knows only the hello, so the node sends its whole state. */
         void onWelcome(Welcome welcome);
 
-        /** Receives every message with a body, other than a welcome or a redirect. */
+        /** Receives every message with a body, other than a welcome, a redirect or a policy request. */
         void onLeaderMessage(ControllerMessage message);
 
         default void onLeaderLost() {}
@@ -142,8 +148,15 @@ public final class LeaderLink implements AutoCloseable {
                     listener.onWelcome(message.getWelcome());
                 }
                 case REDIRECT -> followRedirect(message.getRedirect());
+                case POLICY_REQUEST -> sendPolicy();
                 case BODY_NOT_SET -> {}
                 default -> listener.onLeaderMessage(message);
+            }
+        }
+
+        private void sendPolicy() {
+            if (link != null) {
+                link.send(NodeMessage.newBuilder().setPolicy(listener.getWholePolicy()).build());
             }
         }
 

@@ -1,0 +1,55 @@
+package com.dinvale.modelpool.artifact.store;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import java.security.MessageDigest;
+import java.util.regex.Matcher;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.time.Duration;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import java.security.GeneralSecurityException;
+
+/**
+ * A short-lived credential for the bundled store, which the leader obtains for the holder of a named admin token. The
+ * store signs it with its root token and checks it by its own clock, so it keeps no state and needs no synchronized clock.
+ */
+public record StoreGrant(Access access, long expiryEpochSeconds) {
+    public static final Duration LIFETIME = Duration.ofMinutes(2);
+
+    private static final Pattern FORMAT = Pattern.compile("grant\\.(READ|WRITE)\\.(\\d{1,18})\\.[0-9a-f]{64}");
+    private static final String ALGORITHM = "HmacSHA256";
+
+    /** What a grant allows. {@code WRITE} includes {@code READ}. */
+    public enum Access {
+        READ,
+        WRITE
+    }
+
+    /** Returns the grant in {@code credential}, or null unless {@code rootToken} has signed it. */
+    static @Nullable StoreGrant parseCredential(String credential, String rootToken) {
+        Matcher matcher = FORMAT.matcher(credential);
+        if (!matcher.matches()) {
+            return null;
+        }
+        StoreGrant grant = new StoreGrant(Access.valueOf(matcher.group(1)), Long.parseLong(matcher.group(2)));
+        return MessageDigest.isEqual(grant.formatCredential(rootToken).getBytes(UTF_8), credential.getBytes(UTF_8)) ? grant : null;
+    }
+
+    public String formatCredential(String rootToken) {
+        String claims = "grant." + access + "." + expiryEpochSeconds;
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(rootToken.getBytes(UTF_8), ALGORITHM));
+            return claims + "." + HexFormat.of().formatHex(mac.doFinal(claims.getBytes(UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has " + ALGORITHM, e);
+        }
+    }
+
+    boolean allowsAccess(Access required, Instant now) {
+        return now.getEpochSecond() < expiryEpochSeconds && (access == Access.WRITE || required == Access.READ);
+    }
+}
