@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli;
 
+import java.util.List;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.UncheckedIOException;
@@ -36,13 +37,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    /** Builds only the subcommand {@code name} if there is one, because reflection over all of them slows start-up. */
-    public static CommandLine createCommandLine(String name) {
+    /** Builds only the subcommand that {@code arguments} name, if any, because reflection over all of them slows start-up. */
+    public static CommandLine createCommandLine(String... arguments) {
         CommandLine commandLine = new CommandLine(new Main());
-        Subcommands.selectCommands(name).forEach(commandLine::addSubcommand);
+        Subcommands.selectCommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
         commandLine
                 .getCommandSpec()
                 .version("modelpool "
@@ -50,20 +51,9 @@ public final class Main {
         Converters.registerAll(commandLine);
         return commandLine
                 .setExpandAtFiles(false)
-                .setDefaultValueProvider(Main::readEnvironmentDefault)
+                .setDefaultValueProvider(new EnvironmentDefaults(System.getenv(), List.of(arguments)))
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler((exception, failed, parsed) -> reportFailure(exception, failed));
-    }
-
-    private static @Nullable String readEnvironmentDefault(ArgSpec argument) {
-        if (argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()) {
-            return System.getenv("MODELPOOL_"
-                    + option.longestName()
-                            .replaceAll("^-+", "")
-                            .replace('-', '_')
-                            .toUpperCase(Locale.ROOT));
-        }
-        return null;
     }
 
     private static int reportUsageError(CommandLine.ParameterException exception, String[] arguments) {

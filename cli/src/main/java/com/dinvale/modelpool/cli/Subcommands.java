@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli;
 
+import com.dinvale.modelpool.cli.cluster.ReplayCommand;
 import com.dinvale.modelpool.cli.admin.ApplyCommand;
 import com.dinvale.modelpool.cli.admin.ApproveCommand;
 import com.dinvale.modelpool.cli.admin.BootstrapCommand;
@@ -82,7 +83,7 @@ final class Subcommands {
             SimulateCommand.class,
             CertificatesCommand.class,
             CompletionCommand.class,
-            TrainCommand.class);
+            TrainCommand.class, ReplayCommand.class);
 
     private Subcommands() {}
 

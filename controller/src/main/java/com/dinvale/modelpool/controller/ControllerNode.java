@@ -44,6 +44,8 @@ public final class ControllerNode implements RunningNode {
 
     private final String id;
     private final NodeLoop loop = new NodeLoop("controller");
+    /** Keeps the copying and encryption of large bodies away from the planner and the leases. */
+    private final NodeLoop httpLoop = new NodeLoop("admin");
     /** For parsing and for calls that block; the limit on HTTP connections bounds its tasks. */
     private final Executor adminExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -100,7 +102,7 @@ public final class ControllerNode implements RunningNode {
                         transport,
                         node.getListenAddress(settings.linkPort()),
                         () -> new NodeConnection(loop, this::handleHello));
-        HttpServer.listen(transport, node.getListenAddress(node.httpPort()), 3 * PoolFile.MAX_BYTES, adminServer);
+        HttpServer.listen(new Transport(httpLoop, node.security()), node.getListenAddress(node.httpPort()), 3 * PoolFile.MAX_BYTES, adminServer);
         loop.execute(() -> {
             loop.scheduleRepeating(LEADERSHIP_CHECK_NANOS, this::checkLeadership);
             loop.scheduleRepeating(SessionRegistry.TICK_NANOS, () -> {
@@ -173,6 +175,7 @@ public final class ControllerNode implements RunningNode {
         supervisor.close();
         loop.callAndWait(() -> checkLeadership() == null);
         loop.close();
+        httpLoop.close();
         network.close();
     }
 }

@@ -124,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
         gatewayIds.forEach(this::waitUntilReady);
         saveManifest(true);
         Polling.waitUntil(START_TIMEOUT, () -> "the leader to report " + workerIds.size() + " live workers", () -> {
-            AdminReply status = adminClient.sendRequest("GET", "/v1/status", null);
+            AdminReply status = adminClient.sendRequest("GET", "/v1/status?omit_replicas", null);
             return status.status() == 200
                     && status.parseJson()
                                     .path("workers")

@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Picks free loopback ports below the ephemeral range, so that no outgoing connection takes the port of a node that is
  * down. Ports come in blocks; holding a block's first port keeps a cluster that starts at the same time out of it.
  */
-final class PortReservation implements AutoCloseable {
+public final class PortReservation implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 1 + 21 * NodeLocation.PORT_COUNT;
     private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
@@ -27,12 +27,12 @@ final class PortReservation implements AutoCloseable {
     private int blockEnd;
 
     /** {@code assignedPorts} are the first ports of nodes that are down and keep their ports. */
-    PortReservation(Set<Integer> assignedPorts) {
+    public PortReservation(Set<Integer> assignedPorts) {
         this.assignedPorts = assignedPorts;
     }
 
     /** Returns the first of {@link NodeLocation#PORT_COUNT} consecutive free ports. */
-    int reservePorts() {
+    public int reservePorts() {
         while (nextPort == blockEnd) {
             if (triedBlockCount == BLOCK_COUNT) {
                 throw new OperationFailedException("too few free ports from " + FIRST_PORT + " to 32767");

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.system;
 
+import java.util.List;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -86,6 +88,15 @@ class LocalClusterTest {
         assertThat(manifest.nodes())
                 .allSatisfy(node ->
                         assertThat(Path.of("/run/netns", node.namespace())).doesNotExist());
+    }
+
+    @Test
+    void clusterOnTheCommandLineTakesPrecedenceOverTheEnvironment(@TempDir Path local) {
+        try (TestCluster cluster = new TestCluster(local, ClusterSpec.createSmall(1, 1, 1))) {
+            List<String> command = List.of("env", "MODELPOOL_TOKEN_FILE=" + local.resolve("absent.token"), "MODELPOOL_CONTROLLERS=" + cluster.getProcesses().getNode("gateway-0").http(), TestCluster.INSTALLATION.getExecutable().toString(), "get");
+            assertUsageError(CommandResult.runCommand(command), "absent.token");
+            assertThat(CommandResult.runCommand(Stream.concat(command.stream(), Stream.of("--dir=" + local)).toList()).requireSuccess()).contains("models");
+        }
     }
 
     @Test

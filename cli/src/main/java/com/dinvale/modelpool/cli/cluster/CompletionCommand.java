@@ -9,6 +9,6 @@ import picocli.CommandLine.Command;
 public final class CompletionCommand implements Runnable {
     @Override
     public void run() {
-        System.out.print(AutoComplete.bash("modelpool", Main.createCommandLine("")));
+        System.out.print(AutoComplete.bash("modelpool", Main.createCommandLine()));
     }
 }

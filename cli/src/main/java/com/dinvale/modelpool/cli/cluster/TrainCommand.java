@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.cluster;
 
+import picocli.CommandLine.Option;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.launcher.ClusterSpec;
@@ -25,8 +26,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
 /**
- * Creates the JVM's ahead-of-time caches from a run of a one-worker cluster. The launch script makes the worker and the
- * client commands that this command starts record themselves.
+ * Creates the JVM's ahead-of-time caches. The launch script makes the worker and the client command that this command
+ * starts record themselves.
  */
 @Command(
         name = "train",
@@ -34,34 +35,54 @@ import picocli.CommandLine.Command;
 public final class TrainCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int REQUEST_COUNT = 200;
+    private static final String POOL = """
+            {"models": [{"name": "training", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
+                         "quota": {"rate": 100000}, "reserve": {"slots": 1, "replicas": 1}}]}""";
     private static final String REQUEST = """
             {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
 
+    @Option(names = "--client-only", description = "Create only the cache of the client commands. The first such command does this in the background.")
+    boolean clientOnly;
+
+    private interface TrainingRun {
+        void recordRun(Installation installation, Path directory) throws IOException;
+    }
+
     @Override
     public Integer call() throws IOException {
-        Installation installation = Installation.getCurrent();
         Path cache = Directories.createDirectory(Path.of(System.getProperty("modelpool.cache")));
-        try (FileChannel lock =
-                FileChannel.open(cache.resolve("train.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lock.lock();
-            if (!Files.exists(cache.resolve("worker.aot"))) {
+        if (!clientOnly) {
+            createCache(cache, "worker", (installation, directory) -> {
                 ModelTraining.createCache(cache);
-                Path directory = Files.createTempDirectory("modelpool-train");
-                recordRun(installation, directory);
-                for (String role : List.of("client", "worker")) {
-                    Files.move(
-                            cache.resolve(role + ".recording"),
-                            cache.resolve(role + ".aot"),
-                            StandardCopyOption.ATOMIC_MOVE);
-                }
-                Directories.deleteDirectory(directory);
-            }
+                recordWorkerRun(installation, directory);
+            });
         }
+        createCache(cache, "client", ClientTraining::recordRun);
         System.out.println("The caches are in " + cache);
         return 0;
     }
 
-    private static void recordRun(Installation installation, Path directory) throws IOException {
+    private static void createCache(Path cache, String role, TrainingRun run) throws IOException {
+        Path file = cache.resolve(role + ".aot");
+        if (Files.exists(file)) {
+            return;
+        }
+        try (FileChannel lock = FileChannel.open(cache.resolve(role + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            lock.lock();
+            if (!Files.exists(file)) {
+                Path directory = Files.createTempDirectory("modelpool-train");
+                run.recordRun(Installation.getCurrent(), directory);
+                Path recording = cache.resolve(role + ".recording");
+                if (!Files.exists(recording)) {
+                    throw new OperationFailedException("the JVM has not written " + recording + "; see the logs under " + directory);
+                }
+                Files.move(recording, file, StandardCopyOption.ATOMIC_MOVE);
+                Directories.deleteDirectory(directory);
+            }
+        }
+    }
+
+    private static void recordWorkerRun(Installation installation, Path directory) {
         try (LocalCluster cluster = LocalCluster.start(installation, directory, ClusterSpec.createSmall(1, 1, 1));
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
@@ -69,18 +90,9 @@ public final class TrainCommand implements Callable<Integer> {
                         .build()) {
             Path artifact =
                     new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
-            Path pool = Files.writeString(directory.resolve("pool.yaml"), """
-            models:
-              - name: training
-                priority: critical
-                approved_digests: [%s]
-                deadline: 5s
-                quota: {rate: 100000}
-                reserve: {slots: 1, replicas: 1}
-            """.formatted(
-                            cluster.pushFiles(List.of(artifact)).getFirst()));
-            Process apply = installation.startCommand(
-                    directory.resolve("logs/apply.log"), "apply", "--dir", directory.toString(), "-f", pool.toString());
+            cluster.getAdminClient()
+                    .sendRequest("PUT", "/v1/pool", POOL.formatted(cluster.pushFiles(List.of(artifact)).getFirst()))
+                    .requireSuccess();
 
             String gateway = cluster.getManifest()
                     .selectNodes(NodeRole.GATEWAY)
@@ -104,9 +116,6 @@ public final class TrainCommand implements Callable<Integer> {
                     .requireSuccess();
             cluster.getProcesses().terminateNode("worker-0");
             cluster.getProcesses().waitForExit("worker-0");
-            if (apply.onExit().join().exitValue() != 0) {
-                throw new OperationFailedException("the training run failed; see " + directory.resolve("logs"));
-            }
         }
     }
 }

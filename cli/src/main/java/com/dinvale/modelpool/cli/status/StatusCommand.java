@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.status;
 
+import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
@@ -44,28 +45,21 @@ public final class StatusCommand extends AdminCommand {
     }
 
     private void printStatus(AdminClient client) {
-        JsonNode status = client.getJson("/v1/status");
         if (json) {
-            printResult(status, "");
+            printResult(client.getJson("/v1/status"), "");
             return;
         }
-        List<JsonNode> models = client.getJson("/v1/models")
-                .path("models")
-                .valueStream()
-                .sorted(Comparator.comparing((JsonNode model) -> !needsAttention(model))
-                        .thenComparing(
-                                model -> !model.path("priority").asString().equals("critical"))
-                        .thenComparingDouble(
-                                model -> -model.at("/traffic/offered_rate").asDouble())
-                        .thenComparing(model -> model.path("name").asString()))
-                .toList();
+        JsonNode status = client.getJson("/v1/status?omit_replicas");
+        int rowLimit = all ? PoolFile.MAX_MODELS : MAX_ROW_COUNT;
+        JsonNode reply = client.getJson("/v1/models?notable=" + rowLimit);
+        JsonNode models = reply.path("models");
+        int modelCount = reply.path("model_count").asInt(models.size());
         if (watch && Ansi.AUTO.enabled()) {
             System.out.print(CLEAR_SCREEN);
         }
-        System.out.println(formatSummary(status, models.size()));
+        System.out.println(formatSummary(status, modelCount));
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
-        models.stream()
-                .limit(all ? models.size() : MAX_ROW_COUNT)
+        models.valueStream().limit(rowLimit)
                 .forEach(model -> rows.addObject()
                         .put("model", model.path("name").asString())
                         .put("priority", model.path("priority").asString())
@@ -100,16 +94,9 @@ public final class StatusCommand extends AdminCommand {
                     "limit",
                     "rollout");
         }
-        if (rows.size() < models.size()) {
-            System.out.println("and " + (models.size() - rows.size()) + " more models; --all lists them");
+        if (rows.size() < modelCount) {
+            System.out.println("and " + (modelCount - rows.size()) + " more models; --all lists them");
         }
-    }
-
-    private static boolean needsAttention(JsonNode model) {
-        return !model.path("limit").asString().equals("none")
-                || !model.at("/rollout/phase").asString().equals("complete")
-                || model.at("/reserve/ready_replicas").asInt()
-                        < model.at("/reserve/replicas").asInt();
     }
 
     private static String formatSummary(JsonNode status, int modelCount) {

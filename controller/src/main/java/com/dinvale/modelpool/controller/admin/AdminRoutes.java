@@ -10,6 +10,9 @@ public interface AdminRoutes {
      */
     void addRoute(String method, String pattern, Handler handler);
 
+    /** Adds a {@code GET} route whose cost grows with the cluster. Its calls are paced, and may share one reply. */
+    void addLargeQuery(String pattern, Handler handler);
+
     /** Runs on the controller's event loop. */
     interface Handler {
         /**

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
@@ -21,15 +22,17 @@ public final class LeaderEndpoint {
     private final Executor loop;
     private final Executor executor;
     private final Supplier<@Nullable Leader> leaders;
+ private final LargeQueryQueue largeQueries;
 
     /** The routes and the state of the current term. */
     public record Leader(RouteTable routes, StateWriter writer) {}
 
     /** {@code leaders} is called on {@code loop}. Replies are serialized on {@code executor}. */
-    public LeaderEndpoint(Executor loop, Executor executor, Supplier<@Nullable Leader> leaders) {
+    public LeaderEndpoint(NodeLoop loop, Executor executor, Supplier<@Nullable Leader> leaders) {
         this.loop = loop;
         this.executor = executor;
         this.leaders = leaders;
+ largeQueries = new LargeQueryQueue(loop, loop);
     }
 
     public CompletableFuture<ByteString> handleForwarded(ByteString body) {
@@ -94,12 +97,8 @@ public final class LeaderEndpoint {
                     "no endpoint for " + call.getMethod() + " " + uri.rawPath()
                             + (methods.isEmpty() ? "" : "; its methods are " + methods));
         }
-        return match.handler()
-                .handleRequest(new AdminRequest(
-                        author,
-                        match.parameters(),
-                        call.getIfMatch(),
-                        call.getBody().asReadOnlyByteBuffer()))
-                .thenApplyAsync(body -> Replies.createReply(200, body), executor);
+        AdminRequest request = new AdminRequest(author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
+        Supplier<CompletableFuture<ForwardedReply>> task = () -> match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
+        return match.large() ? largeQueries.submitQuery(match, task) : task.get();
     }
 }

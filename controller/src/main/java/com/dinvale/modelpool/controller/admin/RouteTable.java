@@ -13,14 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable implements AdminRoutes {
     private final List<Route> routes = new ArrayList<>();
 
-    private record Route(String method, List<String> segments, Handler handler) {}
+    private record Route(String method, List<String> segments, Handler handler, boolean large) {}
 
     /** A handler, with the query parameters and the variables of its pattern. */
-    record Match(Handler handler, Map<String, String> parameters) {}
+    record Match(Handler handler, Map<String, String> parameters, boolean large) {}
 
     @Override
     public void addRoute(String method, String pattern, Handler handler) {
-        routes.add(new Route(method, List.of(pattern.split("/", -1)), handler));
+        routes.add(new Route(method, List.of(pattern.split("/", -1)), handler, false));
+    }
+
+    @Override
+    public void addLargeQuery(String pattern, Handler handler) {
+        routes.add(new Route("GET", List.of(pattern.split("/", -1)), handler, true));
     }
 
     @Nullable
@@ -29,7 +34,7 @@ public final class RouteTable implements AdminRoutes {
             Map<String, String> variables = route.method().equals(method) ? matchPath(route, uri) : null;
             if (variables != null) {
                 uri.parameters().forEach((name, values) -> variables.putIfAbsent(name, values.getLast()));
-                return new Match(route.handler(), variables);
+                return new Match(route.handler(), variables, route.large());
             }
         }
         return null;

@@ -19,13 +19,7 @@ final class PlacementJson {
         return JsonNodeFactory.instance.objectNode();
     }
 
-    static ArrayNode createWorkers(List<WorkerView> workers) {
-        return JsonNodeFactory.instance
-                .arrayNode()
-                .addAll(workers.stream().map(PlacementJson::createWorker).toList());
-    }
-
-    static ObjectNode createWorker(WorkerView worker) {
+    static ObjectNode createWorker(WorkerView worker, boolean withReplicas) {
         ObjectNode json = createObject()
                 .put("id", worker.id())
                 .put("live", worker.live())
@@ -36,6 +30,9 @@ final class PlacementJson {
                 .put("slots", worker.spec().getSlotCount())
                 .put("memory_bytes", worker.spec().getMemoryBytes())
                 .put("max_models", worker.spec().getMaxModels());
+        if (!withReplicas) {
+ return json;
+ }
         ArrayNode replicas = json.putArray("replicas");
         for (ReplicaStatus replica : worker.replicas()) {
             replicas.addObject()

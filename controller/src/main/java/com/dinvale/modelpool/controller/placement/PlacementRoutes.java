@@ -1,5 +1,9 @@
 package com.dinvale.modelpool.controller.placement;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Iterator;
+import java.util.Comparator;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.admin.AdminException;
@@ -20,10 +24,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The admin routes for status, models, events and workers. */
 final class PlacementRoutes {
+    /** Those that need attention first, then critical ones, then the busiest. */
+    private static final Comparator<ModelView> MOST_NOTABLE_FIRST = Comparator.comparing((ModelView model) -> !needsAttention(model))
+            .thenComparing(model -> !model.priority().equals("critical"))
+            .thenComparingDouble(model -> -model.traffic().offeredRate())
+            .thenComparing(ModelView::name);
+
     private final LeaderContext context;
     private final Planner planner;
     private final ClusterInspector inspector;
     private final Consumer<String> workerRemover;
+
+    record StatusView(long revision, String leader, boolean settled, Iterator<ObjectNode> workers) {}
+
+    record ModelsView(int modelCount, Iterator<ModelView> models) {}
 
     /** {@code workerRemover} forgets the lost worker with that id. */
     PlacementRoutes(LeaderContext context, Planner planner, Consumer<String> workerRemover) {
@@ -34,8 +48,8 @@ final class PlacementRoutes {
     }
 
     void registerRoutes(AdminRoutes routes) {
-        addQuery(routes, "/v1/status", request -> getStatus());
-        addQuery(routes, "/v1/models", request -> Map.of("models", inspector.listModels()));
+        routes.addLargeQuery("/v1/status", request -> CompletableFuture.completedFuture(getStatus(request)));
+        routes.addLargeQuery("/v1/models", request -> CompletableFuture.completedFuture(listModels(request)));
         addQuery(routes, "/v1/models/{name}", request -> describeModel(request.getParameter("name")));
         addQuery(
                 routes,
@@ -44,7 +58,7 @@ final class PlacementRoutes {
         addQuery(
                 routes,
                 "/v1/workers/{id}",
-                request -> PlacementJson.createWorker(getWorker(request.getParameter("id"))));
+                request -> PlacementJson.createWorker(getWorker(request.getParameter("id")), true));
         routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
         routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
         routes.addRoute("DELETE", "/v1/workers/{id}", this::removeWorker);
@@ -58,12 +72,29 @@ final class PlacementRoutes {
         return Instant.now().minusNanos(context.getScheduler().getNanos());
     }
 
-    private ObjectNode getStatus() {
-        return PlacementJson.createObject()
-                .put("revision", context.getPolicy().getRevision())
-                .put("leader", context.getLeaderId())
-                .put("settled", planner.isSettled())
-                .set("workers", PlacementJson.createWorkers(inspector.listWorkers()));
+    /** Only copies the planner's state; the JSON of each worker is created as it is written, off the loop. */
+    private StatusView getStatus(AdminRequest request) {
+        boolean withReplicas = !request.hasFlag("omit_replicas");
+        List<WorkerView> workers = inspector.listWorkers();
+        return new StatusView(
+                context.getPolicy().getRevision(),
+                context.getLeaderId(),
+                planner.isSettled(),
+                workers.stream().map(worker -> PlacementJson.createWorker(worker, withReplicas)).iterator());
+    }
+
+    private ModelsView listModels(AdminRequest request) {
+        List<ModelView> models = inspector.listModels();
+        Stream<ModelView> selected = request.findParameter("notable") == null
+                ? models.stream()
+                : models.stream().sorted(MOST_NOTABLE_FIRST).limit(request.getLong("notable", 0));
+        return new ModelsView(models.size(), selected.iterator());
+    }
+
+    private static boolean needsAttention(ModelView model) {
+        return !model.limit().equals("none")
+                || !model.rollout().phase().equals("complete")
+                || model.reserve().readyReplicas() < model.reserve().replicas();
     }
 
     private ModelView describeModel(String name) {

@@ -1,0 +1,28 @@
+package com.dinvale.modelpool.cli.cluster;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Parameters;
+import java.io.IOException;
+import java.nio.file.Files;
+import picocli.CommandLine.Command;
+import java.util.concurrent.Callable;
+import com.dinvale.modelpool.cli.Main;
+
+/** Runs several commands in one JVM, so that {@link ClientTraining} records them all in one cache. */
+@Command(name = "replay", hidden = true, description = "Run the commands in FILE, one a line, with tabs between the arguments.")
+public final class ReplayCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE")
+    Path file = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        for (String line : Files.readAllLines(file)) {
+            String[] arguments = line.split("\t");
+            int status = Main.createCommandLine(arguments).execute(arguments);
+            if (status != 0) {
+                return status;
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.controller.admin;
+
+import com.dinvale.modelpool.api.Scheduler;
+import java.util.List;
+import java.util.LinkedHashMap;
+import com.dinvale.modelpool.api.proto.ForwardedReply;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+
+/**
+ * Runs the queries whose cost grows with the cluster, so that no number of callers starves the leader. It runs one at a
+ * time, in a bounded share of the time, and callers that wait for the same query share its reply. A query starts only
+ * after all of its callers have arrived, so the reply is never stale. Confined to the event loop.
+ */
+final class LargeQueryQueue {
+    /** A query is charged this multiple of its duration. */
+    private static final int TIME_FACTOR = 5;
+    /** Charged for each caller: 50 MB/s in all, which leaves the links between controllers room for Raft. */
+    private static final int NANOS_PER_REPLY_BYTE = 20;
+    /** The charge that is not waited for, so that an occasional caller is answered at once. */
+    private static final long BURST_NANOS = 500_000_000;
+    /** A longer duration comes from a pause of this process. */
+    private static final long MAX_DURATION_NANOS = 400_000_000;
+
+    private record Query(Supplier<CompletableFuture<ForwardedReply>> task, List<CompletableFuture<ForwardedReply>> callers) {}
+
+    private final Scheduler scheduler;
+    private final Executor loop;
+    private final LinkedHashMap<Object, Query> queries = new LinkedHashMap<>();
+    private long chargedUntilNanos;
+    private boolean running;
+
+    LargeQueryQueue(Scheduler scheduler, Executor loop) {
+        this.scheduler = scheduler;
+        this.loop = loop;
+        chargedUntilNanos = scheduler.getNanos();
+    }
+
+    /** Queries with equal {@code key}s must be interchangeable. */
+    CompletableFuture<ForwardedReply> submitQuery(Object key, Supplier<CompletableFuture<ForwardedReply>> task) {
+        CompletableFuture<ForwardedReply> reply = new CompletableFuture<>();
+        queries.computeIfAbsent(key, _ -> new Query(task, new ArrayList<>())).callers().add(reply);
+        if (!running) {
+            runNextQuery();
+        }
+        return reply;
+    }
+
+    private void runNextQuery() {
+        running = !queries.isEmpty();
+        if (!running) {
+            return;
+        }
+        Query query = queries.pollFirstEntry().getValue();
+        long startNanos = scheduler.getNanos();
+        CompletableFuture.completedFuture(query)
+                .thenCompose(_ -> query.task().get())
+                .exceptionally(Replies::convertFailure)
+                .thenAcceptAsync(reply -> {
+                    long durationNanos = Math.min(scheduler.getNanos() - startNanos, MAX_DURATION_NANOS);
+                    for (CompletableFuture<ForwardedReply> caller : query.callers()) {
+                        scheduler.schedule(chargeTime(NANOS_PER_REPLY_BYTE * (long) reply.getBody().size()), () -> caller.complete(reply));
+                    }
+                    scheduler.schedule(chargeTime((TIME_FACTOR - 1) * durationNanos), this::runNextQuery);
+                }, loop);
+    }
+
+    /** Returns the delay after which the charges are within {@link #BURST_NANOS} again. */
+    private long chargeTime(long nanos) {
+        long nowNanos = scheduler.getNanos();
+        chargedUntilNanos = Math.max(chargedUntilNanos, nowNanos) + nanos;
+        return Math.max(0, chargedUntilNanos - BURST_NANOS - nowNanos);
+    }
+}
