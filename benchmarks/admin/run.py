@@ -39,7 +39,9 @@ class Cluster:
     def fetch_status(self, address: str) -> bytes:
         authority = self.directory / "tls/ca.crt"
         context = ssl.create_default_context(cafile=authority) if authority.exists() else None
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
         token = (self.directory / "admin.token").read_text().strip()
         opener.addheaders = [("Authorization", f"Bearer {token}")]
         with opener.open(f"{'https' if context else 'http'}://{address}/v1/status", timeout=60) as reply:
@@ -115,7 +117,9 @@ def measure_commands(cluster: Cluster, options: argparse.Namespace) -> None:
     print_times(f"status, {options.pollers} pollers", [cluster.time_command("status") for _ in range(options.repeats)])
     seconds = time.monotonic() - start_seconds
     cores = (read_cpu_seconds(leader["pid"]) - start_cpu_seconds) / seconds
-    print(f"leader: {cores:.2f} cores, {(len(reply_sizes) - start_count) / seconds:.0f} replies/s of {reply_sizes[-1]} bytes")
+    print(
+        f"leader: {cores:.2f} cores, {(len(reply_sizes) - start_count) / seconds:.0f} replies/s of {reply_sizes[-1]} bytes"
+    )
     stopped.set()
     for thread in threads:
         thread.join()

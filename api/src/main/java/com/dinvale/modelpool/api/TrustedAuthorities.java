@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.Collection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -17,10 +18,17 @@ public final class TrustedAuthorities {
 
     public static SSLContext createClientContext(Path authorityFile) {
         try (InputStream input = Files.newInputStream(authorityFile)) {
+            return createClientContext(CertificateFactory.getInstance("X.509").generateCertificates(input));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+        }
+    }
+
+    public static SSLContext createClientContext(Collection<? extends Certificate> authorities) {
+        try {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+            for (Certificate certificate : authorities) {
                 store.setCertificateEntry("authority-" + store.size(), certificate);
             }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
@@ -29,7 +37,7 @@ public final class TrustedAuthorities {
             context.init(null, trust.getTrustManagers(), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
-            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+            throw new OperationFailedException("cannot create a TLS context: " + e, e);
         }
     }
 }

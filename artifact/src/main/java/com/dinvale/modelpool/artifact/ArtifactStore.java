@@ -1,12 +1,11 @@
 package com.dinvale.modelpool.artifact;
 
-import java.util.function.Supplier;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.s3.S3Store;
 import com.dinvale.modelpool.artifact.store.StoreClient;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
@@ -44,7 +44,8 @@ public interface ArtifactStore extends AutoCloseable {
     }
 
     /** Opens the store for a caller that has no certificate; {@code credentials} is called for every request. */
-    static ArtifactStore openWithCredentials(StoreLocation location, @Nullable Path authorityFile, Supplier<@Nullable String> credentials) {
+    static ArtifactStore openWithCredentials(
+            StoreLocation location, @Nullable Path authorityFile, Supplier<@Nullable String> credentials) {
         SSLContext context = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
         return location.isS3()
                 ? S3Store.open(location)

@@ -1,39 +1,39 @@
 package com.dinvale.modelpool.artifact;
 
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.util.List;
-import com.dinvale.modelpool.api.InvalidInputException;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
-import com.dinvale.modelpool.api.Digests;
-import java.util.Collections;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.AfterEach;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import static org.assertj.core.api.Assertions.*;
 
 import com.dinvale.modelpool.api.*;
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.*;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.*;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.*;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
@@ -139,9 +139,14 @@ class StoreNodeTest {
     @Test
     void grantAllowsOnlyItsAccessUntilItExpires() throws IOException {
         Path file = fleet.writeFile(SIZE, 2);
-        String read = fleet.client.requestGrant(TransferFleet.TOKEN, StoreGrant.Access.READ).orElseThrow();
-        String write = fleet.client.requestGrant(TransferFleet.TOKEN, StoreGrant.Access.WRITE).orElseThrow();
-        String expired = new StoreGrant(StoreGrant.Access.WRITE, Instant.now().getEpochSecond()).formatCredential(TransferFleet.TOKEN);
+        String read = fleet.client
+                .requestGrant(TransferFleet.TOKEN, StoreGrant.Access.READ)
+                .orElseThrow();
+        String write = fleet.client
+                .requestGrant(TransferFleet.TOKEN, StoreGrant.Access.WRITE)
+                .orElseThrow();
+        String expired = new StoreGrant(StoreGrant.Access.WRITE, Instant.now().getEpochSecond())
+                .formatCredential(TransferFleet.TOKEN);
         for (String credential : List.of(read, read.replace("READ", "WRITE"), expired)) {
             try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, credential)) {
                 assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");

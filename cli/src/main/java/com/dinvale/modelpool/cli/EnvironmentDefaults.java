@@ -1,19 +1,20 @@
 package com.dinvale.modelpool.cli;
 
-import java.util.Set;
-import picocli.CommandLine.Model.OptionSpec;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import picocli.CommandLine.Model.ArgSpec;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** Takes the default of {@code --some-option} from the variable {@code MODELPOOL_SOME_OPTION}. */
 final class EnvironmentDefaults implements IDefaultValueProvider {
     /** The options of client commands that, if they came from the environment, would lead away from {@code --dir}. */
-    private static final Set<String> REMOTE_OPTIONS = Set.of("--controllers", "--token-file", "--ca-file", "--store", "--gateway-addresses", "--key-file");
+    private static final Set<String> REMOTE_OPTIONS =
+            Set.of("--controllers", "--token-file", "--ca-file", "--store", "--gateway-addresses", "--key-file");
 
     private final Map<String, String> environment;
     private final Set<String> givenOptions;
@@ -21,7 +22,8 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
     EnvironmentDefaults(Map<String, String> environment, List<String> arguments) {
         // A training run must not be sent to the user's cluster, or changed in any other way.
         this.environment = environment.containsKey("MODELPOOL_TRAINING") ? Map.of() : environment;
-        givenOptions = arguments.stream().map(argument -> argument.split("=", 2)[0]).collect(Collectors.toSet());
+        givenOptions =
+                arguments.stream().map(argument -> argument.split("=", 2)[0]).collect(Collectors.toSet());
     }
 
     @Override
@@ -30,7 +32,8 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
             return null;
         }
         String name = option.longestName();
-        String value = environment.get("MODELPOOL_" + name.replaceAll("^-+", "").replace('-', '_').toUpperCase(Locale.ROOT));
+        String value = environment.get(
+                "MODELPOOL_" + name.replaceAll("^-+", "").replace('-', '_').toUpperCase(Locale.ROOT));
         if (value != null && name.equals("--controllers") && !option.isMultiValue()) {
             // For a local cluster this option is a count, to which the addresses of another cluster do not apply.
             return value.matches("\\d+") ? value : null;

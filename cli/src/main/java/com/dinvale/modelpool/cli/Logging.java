@@ -46,6 +46,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
         root.addAppender(appender);
         // Ratis warns about every failed call to a member that is down.
         context.getLogger("org.apache.ratis").setLevel(Level.ERROR);
+        // Netty warns on a host without a hardware address, which it needs only for the names of channels.
+        context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 

@@ -1,19 +1,17 @@
 package com.dinvale.modelpool.cli;
 
-import java.util.List;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.TrustedAuthorities;
 import java.io.UncheckedIOException;
-import java.util.Locale;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.ArgSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code modelpool} command. Exit status: 0 success, 1 a check or operation failed, 2 bad usage or input. */
 @Command(
@@ -37,7 +35,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (Boolean.getBoolean("modelpool.preload")) {
+            preloadLibraries();
+        }
         System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Initializes Jackson and TLS while the arguments are parsed; in a client command, the three take about equally long. */
+    private static void preloadLibraries() {
+        Thread.ofPlatform().daemon().start(() -> JsonMapper.shared().readTree("{}"));
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> TrustedAuthorities.createClientContext(List.of()).getDefaultSSLParameters());
     }
 
     /** Builds only the subcommand that {@code arguments} name, if any, because reflection over all of them slows start-up. */

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli;
 
-import com.dinvale.modelpool.cli.cluster.ReplayCommand;
 import com.dinvale.modelpool.cli.admin.ApplyCommand;
 import com.dinvale.modelpool.cli.admin.ApproveCommand;
 import com.dinvale.modelpool.cli.admin.BootstrapCommand;
@@ -24,6 +23,7 @@ import com.dinvale.modelpool.cli.bench.HostCommand;
 import com.dinvale.modelpool.cli.cluster.CertificatesCommand;
 import com.dinvale.modelpool.cli.cluster.CompletionCommand;
 import com.dinvale.modelpool.cli.cluster.DownCommand;
+import com.dinvale.modelpool.cli.cluster.ReplayCommand;
 import com.dinvale.modelpool.cli.cluster.TrainCommand;
 import com.dinvale.modelpool.cli.cluster.UpCommand;
 import com.dinvale.modelpool.cli.infer.InferCommand;
@@ -83,7 +83,8 @@ final class Subcommands {
             SimulateCommand.class,
             CertificatesCommand.class,
             CompletionCommand.class,
-            TrainCommand.class, ReplayCommand.class);
+            TrainCommand.class,
+            ReplayCommand.class);
 
     private Subcommands() {}
 

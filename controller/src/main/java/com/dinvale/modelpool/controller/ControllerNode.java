@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -12,6 +11,7 @@ import com.dinvale.modelpool.controller.admin.LeaderForwarder;
 import com.dinvale.modelpool.controller.admin.MemberRoutes;
 import com.dinvale.modelpool.controller.admin.PoolRoutes;
 import com.dinvale.modelpool.controller.admin.RootToken;
+import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.placement.PlacementMetrics;
 import com.dinvale.modelpool.controller.placement.PlacementService;
@@ -29,8 +29,6 @@ import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +70,8 @@ public final class ControllerNode implements RunningNode {
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
         artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
-        memberRoutes = new MemberRoutes(new EpochOperations(supervisor), policyCollector::collectPolicies, artifacts, loop, adminExecutor);
+        memberRoutes = new MemberRoutes(
+                new EpochOperations(supervisor), policyCollector::collectPolicies, artifacts, loop, adminExecutor);
         storeRoutes = new StoreAccessRoutes(settings.storeLocation(), settings.grantIssuer(), adminExecutor);
         metrics = new ControllerMetrics(supervisor, () -> term);
 
@@ -102,7 +101,11 @@ public final class ControllerNode implements RunningNode {
                         transport,
                         node.getListenAddress(settings.linkPort()),
                         () -> new NodeConnection(loop, this::handleHello));
-        HttpServer.listen(new Transport(httpLoop, node.security()), node.getListenAddress(node.httpPort()), 3 * PoolFile.MAX_BYTES, adminServer);
+        HttpServer.listen(
+                new Transport(httpLoop, node.security()),
+                node.getListenAddress(node.httpPort()),
+                3 * PoolFile.MAX_BYTES,
+                adminServer);
         loop.execute(() -> {
             loop.scheduleRepeating(LEADERSHIP_CHECK_NANOS, this::checkLeadership);
             loop.scheduleRepeating(SessionRegistry.TICK_NANOS, () -> {
@@ -159,9 +162,9 @@ public final class ControllerNode implements RunningNode {
     }
 
     private void handleHello(NodeConnection connection) {
- if (policyCollector.claimConnection(connection)) {
- return;
- }
+        if (policyCollector.claimConnection(connection)) {
+            return;
+        }
         LeaderTerm current = checkLeadership();
         if (current == null) {
             connection.redirectNode(supervisor.getLeaderLinkAddress(), "");

@@ -1,13 +1,13 @@
 package com.dinvale.modelpool.controller;
 
-import java.util.Optional;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.transport.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -25,4 +25,5 @@ public record ControllerSettings(
         Map<String, Address> peers,
         Path adminTokenFile,
         Map<String, String> storeLocation,
-        Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder, Function<StoreGrant.Access, Optional<String>> grantIssuer) {}
+        Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder,
+        Function<StoreGrant.Access, Optional<String>> grantIssuer) {}

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.proto.PolicyRequest;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -10,6 +8,8 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyRequest;
 import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -111,7 +111,9 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     void requestPolicy(Consumer<Policy> receiver) {
         policyReceiver = receiver;
         helloTimer = scheduler.schedule(HELLO_TIMEOUT_NANOS, this::close);
-        send(ControllerMessage.newBuilder().setPolicyRequest(PolicyRequest.getDefaultInstance()).build());
+        send(ControllerMessage.newBuilder()
+                .setPolicyRequest(PolicyRequest.getDefaultInstance())
+                .build());
     }
 
     void redirectNode(String leaderAddress, String errorMessage) {

@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.transport.NodeLoop;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects the newest policy of each cluster from the gateways that search for a leader. A change is acknowledged only once gateways have applied it. Confined to the event loop. */
@@ -37,7 +37,10 @@ final class PolicyCollector {
 
     /** Takes over {@code connection} and returns true, if a collection runs and lacks the node's revision. */
     boolean claimConnection(NodeConnection connection) {
-        if (collectionCount == 0 || connection.getRole() != NodeRole.GATEWAY || connection.getPolicyRevision() <= getRevision(connection.getHello().getClusterId())) {
+        if (collectionCount == 0
+                || connection.getRole() != NodeRole.GATEWAY
+                || connection.getPolicyRevision()
+                        <= getRevision(connection.getHello().getClusterId())) {
             return false;
         }
         connection.requestPolicy(policy -> {
@@ -49,6 +52,8 @@ final class PolicyCollector {
     }
 
     private long getRevision(String clusterId) {
-        return policiesByCluster.getOrDefault(clusterId, Policy.getDefaultInstance()).getRevision();
+        return policiesByCluster
+                .getOrDefault(clusterId, Policy.getDefaultInstance())
+                .getRevision();
     }
 }

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.controller;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
@@ -33,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,7 +85,8 @@ class NodeSessionsTest {
                                 digest -> ApprovedArtifact.newBuilder()
                                         .setDigest(digest)
                                         .setSizeBytes(1 << 20)
-                                        .build())), _ -> Optional.empty()));
+                                        .build())),
+                _ -> Optional.empty()));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }

@@ -62,7 +62,7 @@ public record ClusterManifest(
         }
     }
 
-    void writeTo(Path directory) {
+    public void writeTo(Path directory) {
         Path temporary = directory.resolve(FILE_NAME + ".new");
         try {
             MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporary, this);

@@ -1,21 +1,24 @@
 package com.dinvale.modelpool.runtime;
 
-import ai.onnxruntime.TensorInfo;
-import ai.onnxruntime.OrtException;
-import ai.onnxruntime.OnnxTensorLike;
-import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OnnxJavaType;
-import java.lang.reflect.Method;
-import java.nio.ByteBuffer;
+import ai.onnxruntime.OnnxTensor;
+import ai.onnxruntime.OnnxTensorLike;
+import ai.onnxruntime.OrtEnvironment;
+import ai.onnxruntime.OrtException;
+import ai.onnxruntime.TensorInfo;
 import ai.onnxruntime.TensorInfo.OnnxTensorType;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Method;
 import java.nio.Buffer;
+import java.nio.ByteBuffer;
 
 /** The members of ONNX Runtime's Java API that are not public. {@code OnnxRuntimeTest} guards them against upgrades. */
 final class OnnxInternals {
     private static final Field API_HANDLE;
+    private static final Field DEFAULT_ALLOCATOR;
+    private static final Field ALLOCATOR_HANDLE;
     private static final Method GET_NATIVE_HANDLE;
     private static final Method CREATE_FROM_BUFFER;
     private static final Constructor<TensorInfo> INFO_CONSTRUCTOR;
@@ -24,14 +27,35 @@ final class OnnxInternals {
     static {
         try {
             API_HANDLE = Class.forName("ai.onnxruntime.OnnxRuntime").getDeclaredField("ortApiHandle");
+            DEFAULT_ALLOCATOR = OrtEnvironment.class.getDeclaredField("defaultAllocator");
+            ALLOCATOR_HANDLE = DEFAULT_ALLOCATOR.getType().getDeclaredField("handle");
             GET_NATIVE_HANDLE = OnnxTensorLike.class.getDeclaredMethod("getNativeHandle");
-            CREATE_FROM_BUFFER = OnnxTensor.class.getDeclaredMethod("createTensorFromBuffer", long.class, long.class, Buffer.class, int.class, long.class, long[].class, int.class);
-            INFO_CONSTRUCTOR = TensorInfo.class.getDeclaredConstructor(long[].class, OnnxJavaType.class, OnnxTensorType.class);
+            CREATE_FROM_BUFFER = OnnxTensor.class.getDeclaredMethod(
+                    "createTensorFromBuffer",
+                    long.class,
+                    long.class,
+                    Buffer.class,
+                    int.class,
+                    long.class,
+                    long[].class,
+                    int.class);
+            INFO_CONSTRUCTOR =
+                    TensorInfo.class.getDeclaredConstructor(long[].class, OnnxJavaType.class, OnnxTensorType.class);
             TENSOR_CONSTRUCTOR = OnnxTensor.class.getDeclaredConstructor(long.class, long.class, TensorInfo.class);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of ONNX Runtime lacks " + e.getMessage(), e);
         }
-        AccessibleObject.setAccessible(new AccessibleObject[] {API_HANDLE, GET_NATIVE_HANDLE, CREATE_FROM_BUFFER, INFO_CONSTRUCTOR, TENSOR_CONSTRUCTOR}, true);
+        AccessibleObject.setAccessible(
+                new AccessibleObject[] {
+                    API_HANDLE,
+                    DEFAULT_ALLOCATOR,
+                    ALLOCATOR_HANDLE,
+                    GET_NATIVE_HANDLE,
+                    CREATE_FROM_BUFFER,
+                    INFO_CONSTRUCTOR,
+                    TENSOR_CONSTRUCTOR
+                },
+                true);
     }
 
     private OnnxInternals() {}
@@ -45,11 +69,16 @@ final class OnnxInternals {
     }
 
     /** Wraps the direct buffer {@code data} in a tensor of {@code type}. The public API has no unsigned types above 8 bits. */
-    static OnnxTensor createTensor(ByteBuffer data, long[] shape, OnnxTensorType type) throws OrtException {
+    static OnnxTensor createTensor(OrtEnvironment environment, ByteBuffer data, long[] shape, OnnxTensorType type)
+            throws OrtException {
         try {
-            // The allocator's handle is 0, because a tensor over a caller's buffer allocates nothing.
-            Object handle = CREATE_FROM_BUFFER.invoke(null, API_HANDLE.getLong(null), 0L, data, 0, (long) data.remaining(), shape, type.value);
-            return TENSOR_CONSTRUCTOR.newInstance(handle, 0L, INFO_CONSTRUCTOR.newInstance(shape, OnnxJavaType.mapFromOnnxTensorType(type), type));
+            long allocator = ALLOCATOR_HANDLE.getLong(DEFAULT_ALLOCATOR.get(environment));
+            Object handle = CREATE_FROM_BUFFER.invoke(
+                    null, API_HANDLE.getLong(null), allocator, data, 0, (long) data.remaining(), shape, type.value);
+            return TENSOR_CONSTRUCTOR.newInstance(
+                    handle,
+                    allocator,
+                    INFO_CONSTRUCTOR.newInstance(shape, OnnxJavaType.mapFromOnnxTensorType(type), type));
         } catch (ReflectiveOperationException e) {
             if (e.getCause() instanceof OrtException failure) {
                 throw failure;

@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ai.onnxruntime.OnnxTensor;
-import ai.onnxruntime.OnnxTensorLike;
 import ai.onnxruntime.OrtEnvironment;
 import ai.onnxruntime.OrtException;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -17,7 +16,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
@@ -122,7 +120,8 @@ final class OnnxStrings {
     }
 
     private static void callApi(int index, OnnxTensor tensor, long first, long second, long third, long fourth) {
-        if (callFunction(readFunction(API, index), OnnxInternals.getNativeHandle(tensor), first, second, third, fourth) != 0) {
+        if (callFunction(readFunction(API, index), OnnxInternals.getNativeHandle(tensor), first, second, third, fourth)
+                != 0) {
             throw new OperationFailedException("function " + index + " of OrtApi failed on a string tensor");
         }
     }

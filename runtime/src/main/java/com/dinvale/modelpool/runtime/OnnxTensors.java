@@ -62,7 +62,11 @@ final class OnnxTensors {
                 .put(input.getData())
                 .flip();
         if (UNSIGNED_TYPES.contains(input.getDataType())) {
-            return OnnxInternals.createTensor(aligned, input.getShape(), TensorInfo.OnnxTensorType.valueOf(TYPE_PREFIX + input.getDataType()));
+            return OnnxInternals.createTensor(
+                    environment,
+                    aligned,
+                    input.getShape(),
+                    TensorInfo.OnnxTensorType.valueOf(TYPE_PREFIX + input.getDataType()));
         }
         OnnxJavaType type = switch (input.getDataType()) {
             case FP16 -> OnnxJavaType.FLOAT16;

@@ -1,27 +1,27 @@
 package com.dinvale.modelpool.system;
 
-import org.junit.jupiter.api.Test;
-import com.dinvale.modelpool.launcher.SyntheticArtifact;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import com.dinvale.modelpool.launcher.ClusterSpec;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AfterAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.*;
+import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.*;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.*;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Artifacts on real processes, through damaged files, a full disk, restarts and store outages. */
@@ -170,15 +170,29 @@ class ArtifactFaultsTest {
     void namedTokenPushesOnlyWithTheRoleChangeAndUntilItIsRevoked(@TempDir Path tokens) throws IOException {
         String file = Files.writeString(tokens.resolve("named.model"), "named").toString();
         for (String role : List.of("view", "change")) {
-            cluster.runCommand("tokens", "create", role, "--role", role, "-o", tokens.resolve(role).toString()).requireSuccess();
+            cluster.runCommand(
+                            "tokens",
+                            "create",
+                            role,
+                            "--role",
+                            role,
+                            "-o",
+                            tokens.resolve(role).toString())
+                    .requireSuccess();
         }
         String viewToken = tokens.resolve("view").toString();
         String changeToken = tokens.resolve("change").toString();
-        assertThat(cluster.runCommand("push", file, "--token-file", viewToken).errors()).contains("may only view");
-        String digest = cluster.runCommand("push", file, "--token-file", changeToken).requireSuccess().split(" ")[0];
-        assertThat(cluster.runCommand("artifacts", "list", "--token-file", viewToken).requireSuccess()).contains(digest);
+        assertThat(cluster.runCommand("push", file, "--token-file", viewToken).errors())
+                .contains("may only view");
+        String digest = cluster.runCommand("push", file, "--token-file", changeToken)
+                .requireSuccess()
+                .split(" ")[0];
+        assertThat(cluster.runCommand("artifacts", "list", "--token-file", viewToken)
+                        .requireSuccess())
+                .contains(digest);
         cluster.runCommand("tokens", "revoke", "change").requireSuccess();
-        assertThat(cluster.runCommand("push", file, "--token-file", changeToken).errors()).contains("HTTP 401");
+        assertThat(cluster.runCommand("push", file, "--token-file", changeToken).errors())
+                .contains("HTTP 401");
     }
 
     @Test

@@ -87,12 +87,18 @@ class ControllerEpochTest {
             cluster.runCommand("keys", "revoke", "leaked").requireSuccess();
 
             eraseControllers(fixture);
-            assertThat(cluster.runCommand("snapshot", "restore", "--force", backup).errors()).contains(revoked, "--keep-models");
-            cluster.runCommand("snapshot", "restore", "--force", "--keep-models", backup).requireSuccess();
-            assertThat(fixture.readPool("controller-0").toString()).contains(current).doesNotContain(revoked);
+            assertThat(cluster.runCommand("snapshot", "restore", "--force", backup)
+                            .errors())
+                    .contains(revoked, "--keep-models");
+            cluster.runCommand("snapshot", "restore", "--force", "--keep-models", backup)
+                    .requireSuccess();
+            assertThat(fixture.readPool("controller-0").toString())
+                    .contains(current)
+                    .doesNotContain(revoked);
             assertThat(cluster.runCommand("keys", "list").requireSuccess()).doesNotContain("leaked");
             assertThat(cluster.runCommand("tokens", "list").requireSuccess()).contains("dashboard");
-            assertThat(cluster.runCommand("snapshot", "restore", backup).errors()).contains("needs reapprove");
+            assertThat(cluster.runCommand("snapshot", "restore", backup).errors())
+                    .contains("needs reapprove");
 
             // Without any log or backup, the gateways alone supply the pool.
             cluster.applyPool(pool.formatted(current).replace("10}", "20}"));

@@ -1,13 +1,12 @@
 package com.dinvale.modelpool.system;
 
-import java.util.List;
-import com.dinvale.modelpool.launcher.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.NamespaceNetwork;
 import com.dinvale.modelpool.launcher.Posix;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,9 +93,18 @@ class LocalClusterTest {
     @Test
     void clusterOnTheCommandLineTakesPrecedenceOverTheEnvironment(@TempDir Path local) {
         try (TestCluster cluster = new TestCluster(local, ClusterSpec.createSmall(1, 1, 1))) {
-            List<String> command = List.of("env", "MODELPOOL_TOKEN_FILE=" + local.resolve("absent.token"), "MODELPOOL_CONTROLLERS=" + cluster.getProcesses().getNode("gateway-0").http(), TestCluster.INSTALLATION.getExecutable().toString(), "get");
+            List<String> command = List.of(
+                    "env",
+                    "MODELPOOL_TOKEN_FILE=" + local.resolve("absent.token"),
+                    "MODELPOOL_CONTROLLERS="
+                            + cluster.getProcesses().getNode("gateway-0").http(),
+                    TestCluster.INSTALLATION.getExecutable().toString(),
+                    "get");
             assertUsageError(CommandResult.runCommand(command), "absent.token");
-            assertThat(CommandResult.runCommand(Stream.concat(command.stream(), Stream.of("--dir=" + local)).toList()).requireSuccess()).contains("models");
+            assertThat(CommandResult.runCommand(Stream.concat(command.stream(), Stream.of("--dir=" + local))
+                                    .toList())
+                            .requireSuccess())
+                    .contains("models");
         }
     }
 

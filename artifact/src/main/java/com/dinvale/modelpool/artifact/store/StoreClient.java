@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.artifact.store;
 
-import java.nio.charset.StandardCharsets;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -22,6 +21,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -148,7 +148,10 @@ public final class StoreClient implements ArtifactStore {
 
     @Override
     public Optional<String> requestGrant(String rootToken, StoreGrant.Access access) {
-        HttpResponse<InputStream> response = sendRequest(createRequest(StoreRoutes.GRANTS_PATH + "?access=" + access, rootToken).POST(BodyPublishers.noBody()), 401);
+        HttpResponse<InputStream> response = sendRequest(
+                createRequest(StoreRoutes.GRANTS_PATH + "?access=" + access, rootToken)
+                        .POST(BodyPublishers.noBody()),
+                401);
         String body = new String(readBody(response), StandardCharsets.UTF_8);
         return response.statusCode() == 200 ? Optional.of(body) : Optional.empty();
     }
@@ -158,8 +161,8 @@ public final class StoreClient implements ArtifactStore {
     }
 
     private HttpRequest.Builder createRequest(String target, @Nullable String token) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(target))
-                .timeout(REPLY_TIMEOUT);
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url.resolve(target)).timeout(REPLY_TIMEOUT);
         return token == null ? request : request.header("Authorization", "Bearer " + token);
     }
 

@@ -1,16 +1,17 @@
 package com.dinvale.modelpool.artifact.store;
 
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.util.regex.Matcher;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.time.Duration;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import java.security.GeneralSecurityException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A short-lived credential for the bundled store, which the leader obtains for the holder of a named admin token. The
@@ -35,7 +36,9 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
             return null;
         }
         StoreGrant grant = new StoreGrant(Access.valueOf(matcher.group(1)), Long.parseLong(matcher.group(2)));
-        return MessageDigest.isEqual(grant.formatCredential(rootToken).getBytes(UTF_8), credential.getBytes(UTF_8)) ? grant : null;
+        return MessageDigest.isEqual(grant.formatCredential(rootToken).getBytes(UTF_8), credential.getBytes(UTF_8))
+                ? grant
+                : null;
     }
 
     public String formatCredential(String rootToken) {

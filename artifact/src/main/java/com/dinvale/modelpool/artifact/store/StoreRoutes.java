@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.artifact.store;
 
-import java.util.Locale;
-import java.time.Instant;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
@@ -24,7 +22,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -95,17 +95,27 @@ public final class StoreRoutes {
         String rootToken = SecretFiles.readToken(tokenFile);
         // A grant that could obtain another would outlive the revocation of its holder's token.
         StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken);
-        if (MessageDigest.isEqual(credential.getBytes(StandardCharsets.UTF_8), rootToken.getBytes(StandardCharsets.UTF_8))
-                || (grant != null && grant.allowsAccess(write ? StoreGrant.Access.WRITE : StoreGrant.Access.READ, Instant.now()))) {
+        if (MessageDigest.isEqual(
+                        credential.getBytes(StandardCharsets.UTF_8), rootToken.getBytes(StandardCharsets.UTF_8))
+                || (grant != null
+                        && grant.allowsAccess(
+                                write ? StoreGrant.Access.WRITE : StoreGrant.Access.READ, Instant.now()))) {
             return null;
         }
         return HttpReply.createError(
-                401, call.method() + " needs the store's admin token" + (issuance ? "" : write ? " or a grant to write" : ", a grant or a node's certificate"));
+                401,
+                call.method() + " needs the store's admin token"
+                        + (issuance ? "" : write ? " or a grant to write" : ", a grant or a node's certificate"));
     }
 
     private FullHttpResponse issueGrant(HttpCall call) {
-        StoreGrant grant = new StoreGrant(StoreGrant.Access.valueOf(getParameter(call, "access").toUpperCase(Locale.ROOT)), Instant.now().plus(StoreGrant.LIFETIME).getEpochSecond());
-        return HttpReply.createResponse(200, "text/plain", grant.formatCredential(SecretFiles.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
+        StoreGrant grant = new StoreGrant(
+                StoreGrant.Access.valueOf(getParameter(call, "access").toUpperCase(Locale.ROOT)),
+                Instant.now().plus(StoreGrant.LIFETIME).getEpochSecond());
+        return HttpReply.createResponse(
+                200,
+                "text/plain",
+                grant.formatCredential(SecretFiles.readToken(tokenFile)).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the digest in a path that is exactly that of an artifact's content. */

@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.cli.admin;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Command;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
 /** The subcommands that {@code keys} and {@code tokens} share. */
@@ -31,7 +31,10 @@ final class CredentialCommands {
         }
     }
 
-    @Command(name = "revoke", description = "Revoke one of the ${PARENT-COMMAND-NAME}. Once this succeeds, no gateway or leader accepts it.")
+    @Command(
+            name = "revoke",
+            description =
+                    "Revoke one of the ${PARENT-COMMAND-NAME}. Once this succeeds, no gateway or leader accepts it.")
     @SuppressWarnings("NullAway.Init") // picocli sets the parent.
     static final class Revoke extends AdminCommand {
         @ParentCommand
@@ -43,7 +46,8 @@ final class CredentialCommands {
         @Override
         protected void runCommand(AdminClient client) {
             printResult(
-                    client.sendRequest("DELETE", "/v1/" + parent.getKind() + "s/" + encodeUriPart(name), null).requireSuccess(),
+                    client.sendRequest("DELETE", "/v1/" + parent.getKind() + "s/" + encodeUriPart(name), null)
+                            .requireSuccess(),
                     "Revoked " + parent.getKind() + " " + name + ".");
         }
     }

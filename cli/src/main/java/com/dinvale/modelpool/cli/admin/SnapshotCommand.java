@@ -79,7 +79,10 @@ public final class SnapshotCommand {
         @Option(names = "--reapprove", description = "Allow digests that were revoked after the backup.")
         boolean reapprove;
 
-        @Option(names = "--keep-models", description = "With --force: keep the models of a newer log or of the running gateways, instead of the backup's.")
+        @Option(
+                names = "--keep-models",
+                description =
+                        "With --force: keep the models of a newer log or of the running gateways, instead of the backup's.")
         boolean keepModels;
 
         @Override
@@ -90,7 +93,8 @@ public final class SnapshotCommand {
             if (force) {
                 JsonNode result = client.sendRequest(
                                 "POST",
-                                "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove + "&keep_models=" + keepModels,
+                                "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove + "&keep_models="
+                                        + keepModels,
                                 file == null ? null : readBackup(file))
                         .requireSuccess();
                 result.path("warnings").forEach(warning -> System.err.println("modelpool: " + warning.asString()));
@@ -100,7 +104,8 @@ public final class SnapshotCommand {
                                 + result.path("revision").asLong() + " on " + formatCell(result.path("members"))
                                 + ". Add any other controller with 'modelpool members add'.");
             } else if (file == null || epoch != 0 || keepModels) {
-                throw new InvalidInputException("without --force, FILE is required and --epoch and --keep-models are not allowed");
+                throw new InvalidInputException(
+                        "without --force, FILE is required and --epoch and --keep-models are not allowed");
             } else {
                 printChange(sendChange(
                                 client,

@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.cli.artifact;
 
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.cli.artifact;
 
+import com.dinvale.modelpool.artifact.store.StoreGrant;
+import com.dinvale.modelpool.client.admin.AdminClient;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import com.dinvale.modelpool.client.admin.AdminClient;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 
 /** Supplies grants for the bundled store from the leader, and renews them before they expire. Thread-safe. */
 final class LeaderGrants implements Supplier<@Nullable String> {
@@ -21,7 +21,10 @@ final class LeaderGrants implements Supplier<@Nullable String> {
     public synchronized String get() {
         if (grant == null || System.nanoTime() - requestNanos > StoreGrant.LIFETIME.toNanos() / 2) {
             requestNanos = System.nanoTime();
-            grant = client.sendRequest(access == StoreGrant.Access.WRITE ? "POST" : "GET", "/v1/store/grant", null).requireSuccess().path("grant").asString();
+            grant = client.sendRequest(access == StoreGrant.Access.WRITE ? "POST" : "GET", "/v1/store/grant", null)
+                    .requireSuccess()
+                    .path("grant")
+                    .asString();
         }
         return grant;
     }

@@ -1,8 +1,8 @@
 package com.dinvale.modelpool.cli.artifact;
 
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.UploadSource;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import java.nio.file.Path;
 import java.util.List;

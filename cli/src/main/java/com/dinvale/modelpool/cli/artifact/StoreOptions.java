@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.cli.artifact;
 
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreLocation;
+import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import java.nio.file.Path;
@@ -79,10 +79,12 @@ public class StoreOptions {
         }
         ArtifactStore store = ArtifactStore.openAsClient(location, cluster.findAuthorityFile(), cluster.readToken());
         // The root token needs no controller. The store does not know named tokens, so the leader vouches for those.
-        if (!cluster.hasControllers() || store.requestGrant(cluster.readToken(), access).isPresent()) {
+        if (!cluster.hasControllers()
+                || store.requestGrant(cluster.readToken(), access).isPresent()) {
             return store;
         }
         store.close();
-        return ArtifactStore.openWithCredentials(location, cluster.findAuthorityFile(), new LeaderGrants(cluster.createAdminClient(), access));
+        return ArtifactStore.openWithCredentials(
+                location, cluster.findAuthorityFile(), new LeaderGrants(cluster.createAdminClient(), access));
     }
 }

@@ -1,26 +1,28 @@
 package com.dinvale.modelpool.cli.cluster;
 
-import java.util.Set;
-import com.dinvale.modelpool.transport.Security;
-import com.dinvale.modelpool.api.SecretFiles;
-import java.nio.file.Path;
-import java.util.Optional;
-import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.api.NodeRole;
-import java.util.Map;
-import java.util.List;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.controller.ControllerNode;
+import com.dinvale.modelpool.controller.ControllerSettings;
+import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Installation;
+import com.dinvale.modelpool.launcher.NodeCommands;
+import com.dinvale.modelpool.launcher.NodeLocation;
+import com.dinvale.modelpool.launcher.PortReservation;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import com.dinvale.modelpool.transport.NodeSettings;
+import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import com.dinvale.modelpool.controller.ControllerSettings;
-import com.dinvale.modelpool.controller.ControllerNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
-import com.dinvale.modelpool.transport.CertificateAuthority;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.launcher.PortReservation;
-import com.dinvale.modelpool.launcher.NodeLocation;
 
 /** Runs the everyday admin commands in one recorded process, against a controller with TLS in this process. */
 final class ClientTraining {
@@ -33,24 +35,52 @@ final class ClientTraining {
                 deadline: 180ms
                 quota: {rate: 10, burst: 2.5}
             """.formatted("0".repeat(64));
-    private static final List<String> COMMANDS = List.of("bootstrap", "apply -f POOL", "diff -f POOL", "get", "set quota training --rate 20", "status", "status --json", "describe training", "events", "history", "members", "workers list", "rollout status training");
+    private static final List<String> COMMANDS = List.of(
+            "bootstrap",
+            "apply -f POOL",
+            "diff -f POOL",
+            "get",
+            "set quota training --rate 20",
+            "status",
+            "status --json",
+            "describe training",
+            "events",
+            "history",
+            "members",
+            "workers list",
+            "rollout status training");
 
     private ClientTraining() {}
 
     static void recordRun(Installation installation, Path directory) throws IOException {
-        Path tokenFile = directory.resolve("admin.token");
-        SecretFiles.writeSecret(tokenFile, SecretFiles.generateToken());
-        CertificateAuthority authority = new CertificateAuthority(directory);
-        authority.issueCertificate(NodeRole.CONTROLLER, List.of(HOST), Duration.ofDays(1), directory.resolve("tls"));
-        String pool = Files.writeString(directory.resolve("pool.yaml"), POOL).toString();
+        Path poolFile = Files.writeString(directory.resolve("pool.yaml"), POOL);
+        Path script = Files.write(
+                directory.resolve("commands"),
+                COMMANDS.stream()
+                        .map(command -> command.replace(' ', '\t').replace("POOL", poolFile.toString()) + "\t--dir="
+                                + directory)
+                        .toList());
         try (PortReservation ports = new PortReservation(Set.of())) {
-            NodeLocation location = new NodeLocation("training", NodeRole.CONTROLLER, HOST, ports.reservePorts(), null);
-            String options = String.join("\t", "", "--controllers", location.getHttpAddress().toString(), "--token-file", tokenFile.toString(), "--ca-file", authority.getCertificateFile().toString());
-            Path script = Files.write(directory.resolve("commands"), COMMANDS.stream().map(command -> command.replace(' ', '\t').replace("POOL", pool) + options).toList());
-            ControllerNode controller = startController(location, directory, tokenFile);
+            NodeLocation location =
+                    new NodeLocation("controller", NodeRole.CONTROLLER, HOST, ports.reservePorts(), null);
+            NodeCommands files = new NodeCommands(
+                    installation,
+                    ClusterSpec.createSmall(1, 1, 1).withNetwork(false, true),
+                    directory,
+                    List.of(location, new NodeLocation("store", NodeRole.STORE, HOST, ports.reservePorts(), null)));
+            files.createManifest(false, null).writeTo(directory);
+            SecretFiles.writeSecret(files.getTokenFile(), SecretFiles.generateToken());
+            new CertificateAuthority(files.getTlsDirectory())
+                    .issueCertificate(NodeRole.CONTROLLER, List.of(HOST), Duration.ofDays(1), directory);
+            ControllerNode controller = startController(location, directory, files.getTokenFile());
             try {
                 Path log = directory.resolve("commands.log");
-                if (installation.startCommand(log, "replay", script.toString()).onExit().join().exitValue() != 0) {
+                if (installation
+                                .startCommand(log, "replay", script.toString())
+                                .onExit()
+                                .join()
+                                .exitValue()
+                        != 0) {
                     throw new OperationFailedException("the training run of the client commands failed; see " + log);
                 }
             } finally {
@@ -62,13 +92,25 @@ final class ClientTraining {
     /** The controller has no store, and takes every digest for that of a one-byte artifact. */
     private static ControllerNode startController(NodeLocation location, Path directory, Path tokenFile) {
         return new ControllerNode(new ControllerSettings(
-                new NodeSettings(location.id(), directory.resolve("data"), HOST, HOST, location.httpPort(), new Security(directory.resolve("tls"), false)),
+                new NodeSettings(
+                        location.id(),
+                        directory.resolve("data"),
+                        HOST,
+                        HOST,
+                        location.httpPort(),
+                        new Security(directory, false)),
                 location.getLinkAddress().port(),
                 location.getRoleAddress().port(),
                 Map.of(location.id(), location.getRoleAddress()),
                 tokenFile,
                 Map.of(),
-                digests -> digests.stream().collect(Collectors.toMap(digest -> digest, digest -> ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(1).build())),
+                digests -> digests.stream()
+                        .collect(Collectors.toMap(
+                                digest -> digest,
+                                digest -> ApprovedArtifact.newBuilder()
+                                        .setDigest(digest)
+                                        .setSizeBytes(1)
+                                        .build())),
                 _ -> Optional.empty()));
     }
 }

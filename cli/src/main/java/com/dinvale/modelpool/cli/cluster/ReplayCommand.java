@@ -1,15 +1,18 @@
 package com.dinvale.modelpool.cli.cluster;
 
-import java.nio.file.Path;
-import picocli.CommandLine.Parameters;
+import com.dinvale.modelpool.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
-import picocli.CommandLine.Command;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import com.dinvale.modelpool.cli.Main;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** Runs several commands in one JVM, so that {@link ClientTraining} records them all in one cache. */
-@Command(name = "replay", hidden = true, description = "Run the commands in FILE, one a line, with tabs between the arguments.")
+@Command(
+        name = "replay",
+        hidden = true,
+        description = "Run the commands in FILE, one a line, with tabs between the arguments.")
 public final class ReplayCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE")
     Path file = Path.of("");

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.cluster;
 
-import picocli.CommandLine.Option;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.launcher.ClusterSpec;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /**
  * Creates the JVM's ahead-of-time caches. The launch script makes the worker and the client command that this command
@@ -41,7 +41,10 @@ public final class TrainCommand implements Callable<Integer> {
     private static final String REQUEST = """
             {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
 
-    @Option(names = "--client-only", description = "Create only the cache of the client commands. The first such command does this in the background.")
+    @Option(
+            names = "--client-only",
+            description =
+                    "Create only the cache of the client commands. The first such command does this in the background.")
     boolean clientOnly;
 
     private interface TrainingRun {
@@ -67,14 +70,16 @@ public final class TrainCommand implements Callable<Integer> {
         if (Files.exists(file)) {
             return;
         }
-        try (FileChannel lock = FileChannel.open(cache.resolve(role + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel lock =
+                FileChannel.open(cache.resolve(role + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             lock.lock();
             if (!Files.exists(file)) {
                 Path directory = Files.createTempDirectory("modelpool-train");
                 run.recordRun(Installation.getCurrent(), directory);
                 Path recording = cache.resolve(role + ".recording");
                 if (!Files.exists(recording)) {
-                    throw new OperationFailedException("the JVM has not written " + recording + "; see the logs under " + directory);
+                    throw new OperationFailedException(
+                            "the JVM has not written " + recording + "; see the logs under " + directory);
                 }
                 Files.move(recording, file, StandardCopyOption.ATOMIC_MOVE);
                 Directories.deleteDirectory(directory);
@@ -91,7 +96,10 @@ public final class TrainCommand implements Callable<Integer> {
             Path artifact =
                     new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
             cluster.getAdminClient()
-                    .sendRequest("PUT", "/v1/pool", POOL.formatted(cluster.pushFiles(List.of(artifact)).getFirst()))
+                    .sendRequest(
+                            "PUT",
+                            "/v1/pool",
+                            POOL.formatted(cluster.pushFiles(List.of(artifact)).getFirst()))
                     .requireSuccess();
 
             String gateway = cluster.getManifest()

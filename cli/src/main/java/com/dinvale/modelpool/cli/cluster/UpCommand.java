@@ -122,8 +122,9 @@ public final class UpCommand implements Runnable {
     }
 
     private static boolean isSettled(LocalCluster cluster) {
-        JsonNode status =
-                cluster.getAdminClient().sendRequest("GET", "/v1/status?omit_replicas", null).parseJson();
+        JsonNode status = cluster.getAdminClient()
+                .sendRequest("GET", "/v1/status?omit_replicas", null)
+                .parseJson();
         return status.path("settled").asBoolean(false);
     }
 

@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.cli.node;
 
-import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
@@ -68,7 +68,8 @@ public final class ControllerCommand extends NodeCommand {
                 addresses,
                 adminTokenFile,
                 store.describeLocation(),
-                artifacts::findArtifacts, access -> artifacts.requestGrant(SecretFiles.readToken(adminTokenFile), access)));
+                artifacts::findArtifacts,
+                access -> artifacts.requestGrant(SecretFiles.readToken(adminTokenFile), access)));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

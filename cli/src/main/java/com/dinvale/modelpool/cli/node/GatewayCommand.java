@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.cli.node;
 
-import picocli.CommandLine.Mixin;
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.core.routing.DispatchPolicy;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
@@ -10,8 +8,8 @@ import com.dinvale.modelpool.gateway.GatewaySettings;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import java.time.Duration;
-import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code modelpool gateway}. */

@@ -1,15 +1,23 @@
 package com.dinvale.modelpool.cli.node;
 
-import picocli.CommandLine.Option;
-import java.util.List;
 import com.dinvale.modelpool.api.Address;
+import java.util.List;
+import picocli.CommandLine.Option;
 
 /** The links of a gateway or a worker: those that it dials, and the port on which it accepts gateways. */
 final class LinkOptions {
-    @Option(names = "--controllers", required = true, split = ",", paramLabel = "HOST:PORT", description = "Link addresses of the controllers.")
+    @Option(
+            names = "--controllers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Link addresses of the controllers.")
     List<Address> controllers = List.of();
 
-    @Option(names = "--link-port", paramLabel = "PORT", description = "Port for links from gateways (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--link-port",
+            paramLabel = "PORT",
+            description = "Port for links from gateways (default: ${DEFAULT-VALUE}).")
     int port;
 
     LinkOptions(int defaultPort) {

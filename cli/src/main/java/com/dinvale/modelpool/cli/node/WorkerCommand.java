@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.node;
 
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.cli.Converters;

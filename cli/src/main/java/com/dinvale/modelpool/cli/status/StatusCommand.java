@@ -1,11 +1,10 @@
 package com.dinvale.modelpool.cli.status;
 
-import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.cli.admin.AdminCommand;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
@@ -59,7 +58,8 @@ public final class StatusCommand extends AdminCommand {
         }
         System.out.println(formatSummary(status, modelCount));
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
-        models.valueStream().limit(rowLimit)
+        models.valueStream()
+                .limit(rowLimit)
                 .forEach(model -> rows.addObject()
                         .put("model", model.path("name").asString())
                         .put("priority", model.path("priority").asString())

@@ -35,13 +35,15 @@ public final class AdminClient implements AutoCloseable {
         this.controllers = List.copyOf(controllers);
         this.token = token;
         scheme = authorityFile == null ? "http://" : "https://";
-        HttpClient.Builder builder = HttpClient.newBuilder()
+        http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(PROBE_TIMEOUT);
-        http = (authorityFile == null
-                        ? builder
-                        : builder.sslContext(TrustedAuthorities.createClientContext(authorityFile)))
+                .connectTimeout(PROBE_TIMEOUT)
+                // Without a context, the client would load the JDK's trust store, also for plaintext.
+                .sslContext(
+                        authorityFile == null
+                                ? TrustedAuthorities.createClientContext(List.of())
+                                : TrustedAuthorities.createClientContext(authorityFile))
                 .build();
     }
 

@@ -1,18 +1,18 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import com.dinvale.modelpool.core.policy.PoolChange;
-import com.dinvale.modelpool.api.proto.Policy;
-import java.time.Duration;
-import java.util.stream.Collectors;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.PoolChange;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Looks digests up in the store, off the event loop. A lookup restarts an artifact's idle time, which protects it from
@@ -32,10 +32,14 @@ public final class ArtifactLookup {
             Map<String, ApprovedArtifact> artifacts = PoolChange.indexArtifacts(current);
             List<String> newDigests = change.selectNewDigests(artifacts.keySet());
             if (!digests.containsAll(newDigests)) {
-                throw new IncompleteException(Stream.concat(digests.stream(), newDigests.stream()).collect(Collectors.toSet()));
+                throw new IncompleteException(
+                        Stream.concat(digests.stream(), newDigests.stream()).collect(Collectors.toSet()));
             }
             if (!newDigests.isEmpty() && nowNanos - startNanos > MAX_RESULT_AGE.toNanos()) {
-                throw new AdminException(503, "nothing has changed, because the lookup in the store is over " + MAX_RESULT_AGE.toSeconds() + " s old; repeat the request");
+                throw new AdminException(
+                        503,
+                        "nothing has changed, because the lookup in the store is over " + MAX_RESULT_AGE.toSeconds()
+                                + " s old; repeat the request");
             }
             found.forEach(artifacts::putIfAbsent);
             return artifacts;

@@ -1,12 +1,12 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Scheduler;
-import java.util.List;
-import java.util.LinkedHashMap;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -24,7 +24,8 @@ final class LargeQueryQueue {
     /** A longer duration comes from a pause of this process. */
     private static final long MAX_DURATION_NANOS = 400_000_000;
 
-    private record Query(Supplier<CompletableFuture<ForwardedReply>> task, List<CompletableFuture<ForwardedReply>> callers) {}
+    private record Query(
+            Supplier<CompletableFuture<ForwardedReply>> task, List<CompletableFuture<ForwardedReply>> callers) {}
 
     private final Scheduler scheduler;
     private final Executor loop;
@@ -41,7 +42,9 @@ final class LargeQueryQueue {
     /** Queries with equal {@code key}s must be interchangeable. */
     CompletableFuture<ForwardedReply> submitQuery(Object key, Supplier<CompletableFuture<ForwardedReply>> task) {
         CompletableFuture<ForwardedReply> reply = new CompletableFuture<>();
-        queries.computeIfAbsent(key, _ -> new Query(task, new ArrayList<>())).callers().add(reply);
+        queries.computeIfAbsent(key, _ -> new Query(task, new ArrayList<>()))
+                .callers()
+                .add(reply);
         if (!running) {
             runNextQuery();
         }
@@ -58,13 +61,18 @@ final class LargeQueryQueue {
         CompletableFuture.completedFuture(query)
                 .thenCompose(_ -> query.task().get())
                 .exceptionally(Replies::convertFailure)
-                .thenAcceptAsync(reply -> {
-                    long durationNanos = Math.min(scheduler.getNanos() - startNanos, MAX_DURATION_NANOS);
-                    for (CompletableFuture<ForwardedReply> caller : query.callers()) {
-                        scheduler.schedule(chargeTime(NANOS_PER_REPLY_BYTE * (long) reply.getBody().size()), () -> caller.complete(reply));
-                    }
-                    scheduler.schedule(chargeTime((TIME_FACTOR - 1) * durationNanos), this::runNextQuery);
-                }, loop);
+                .thenAcceptAsync(
+                        reply -> {
+                            long durationNanos = Math.min(scheduler.getNanos() - startNanos, MAX_DURATION_NANOS);
+                            for (CompletableFuture<ForwardedReply> caller : query.callers()) {
+                                scheduler.schedule(
+                                        chargeTime(NANOS_PER_REPLY_BYTE
+                                                * (long) reply.getBody().size()),
+                                        () -> caller.complete(reply));
+                            }
+                            scheduler.schedule(chargeTime((TIME_FACTOR - 1) * durationNanos), this::runNextQuery);
+                        },
+                        loop);
     }
 
     /** Returns the delay after which the charges are within {@link #BURST_NANOS} again. */

@@ -1,12 +1,12 @@
 package com.dinvale.modelpool.controller.admin;
 
-import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Set;
@@ -22,7 +22,7 @@ public final class LeaderEndpoint {
     private final Executor loop;
     private final Executor executor;
     private final Supplier<@Nullable Leader> leaders;
- private final LargeQueryQueue largeQueries;
+    private final LargeQueryQueue largeQueries;
 
     /** The routes and the state of the current term. */
     public record Leader(RouteTable routes, StateWriter writer) {}
@@ -32,7 +32,7 @@ public final class LeaderEndpoint {
         this.loop = loop;
         this.executor = executor;
         this.leaders = leaders;
- largeQueries = new LargeQueryQueue(loop, loop);
+        largeQueries = new LargeQueryQueue(loop, loop);
     }
 
     public CompletableFuture<ByteString> handleForwarded(ByteString body) {
@@ -97,8 +97,10 @@ public final class LeaderEndpoint {
                     "no endpoint for " + call.getMethod() + " " + uri.rawPath()
                             + (methods.isEmpty() ? "" : "; its methods are " + methods));
         }
-        AdminRequest request = new AdminRequest(author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
-        Supplier<CompletableFuture<ForwardedReply>> task = () -> match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
+        AdminRequest request = new AdminRequest(
+                author, match.parameters(), call.getIfMatch(), call.getBody().asReadOnlyByteBuffer());
+        Supplier<CompletableFuture<ForwardedReply>> task = () ->
+                match.handler().handleRequest(request).thenApplyAsync(body -> Replies.createReply(200, body), executor);
         return match.large() ? largeQueries.submitQuery(match, task) : task.get();
     }
 }

@@ -1,15 +1,9 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.concurrent.CompletionException;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
-import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
@@ -19,13 +13,16 @@ import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.PoolChange;
-import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -47,7 +44,12 @@ public final class MemberRoutes {
     record EpochView(String clusterId, long epoch, long revision, List<String> members, List<String> warnings) {}
 
     /** {@code gatewayPolicies} blocks, and returns the newest policy that running gateways hold, by cluster id. */
-    public MemberRoutes(EpochOperations operations, Supplier<Map<String, Policy>> gatewayPolicies, ArtifactLookup store, Executor loop, Executor executor) {
+    public MemberRoutes(
+            EpochOperations operations,
+            Supplier<Map<String, Policy>> gatewayPolicies,
+            ArtifactLookup store,
+            Executor loop,
+            Executor executor) {
         this.gatewayPolicies = gatewayPolicies;
         this.store = store;
         this.operations = operations;
@@ -65,9 +67,7 @@ public final class MemberRoutes {
                         operations.bootstrapCluster(Commands.createHistoryEntry(request.author(), "bootstrap")
                                 .build()))));
         routes.addRoute(
-                "POST",
-                "/v1/snapshot/force",
-                request -> CompletableFuture.completedFuture(forceRestore(request)));
+                "POST", "/v1/snapshot/force", request -> CompletableFuture.completedFuture(forceRestore(request)));
         routes.addRoute("GET", "/v1/members", _ -> {
             Map<String, MemberStatus> statuses = operations.pollStatuses();
             return CompletableFuture.completedFuture(Map.of(
@@ -109,16 +109,17 @@ public final class MemberRoutes {
     }
 
     private static EpochView describeEpoch(GroupOrigin origin) {
- return describeEpoch(origin, List.of());
-}
+        return describeEpoch(origin, List.of());
+    }
 
- private static EpochView describeEpoch(GroupOrigin origin, List<String> warnings) {
+    private static EpochView describeEpoch(GroupOrigin origin, List<String> warnings) {
         Policy policy = origin.getState().getPolicy();
         return new EpochView(
                 policy.getClusterId(),
                 origin.getGroup().getEpoch(),
                 policy.getRevision(),
-                listIds(origin.getGroup().getMembersList()), warnings);
+                listIds(origin.getGroup().getMembersList()),
+                warnings);
     }
 
     private static List<String> listIds(List<ControllerMember> members) {
@@ -175,12 +176,23 @@ public final class MemberRoutes {
     private EpochView forceRestore(AdminRequest request) {
         Backup backup = request.body().hasRemaining() ? Backup.parseTree(request.parseBody()) : null;
         long minimumEpoch = Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2);
-        ForcedRestore restore = new ForcedRestore(backup == null ? null : backup.state(), gatewayPolicies.get(), request.hasFlag("keep_models"), request.hasFlag("reapprove"));
-        String source = backup == null ? "the newest surviving state" : "a backup of revision " + backup.state().policy().getRevision();
-        GroupOrigin origin = operations.forceEpoch(minimumEpoch, restore::selectState, Commands.createHistoryEntry(request.author(), "force a new epoch from " + source).build());
+        ForcedRestore restore = new ForcedRestore(
+                backup == null ? null : backup.state(),
+                gatewayPolicies.get(),
+                request.hasFlag("keep_models"),
+                request.hasFlag("reapprove"));
+        String source = backup == null
+                ? "the newest surviving state"
+                : "a backup of revision " + backup.state().policy().getRevision();
+        GroupOrigin origin = operations.forceEpoch(
+                minimumEpoch,
+                restore::selectState,
+                Commands.createHistoryEntry(request.author(), "force a new epoch from " + source)
+                        .build());
         List<String> warnings = new ArrayList<>(checkArtifacts(origin.getState().getPolicy()));
         if (!restore.gatewayPolicies().containsKey(origin.getState().getPolicy().getClusterId())) {
-            warnings.add("no running gateway has reported its policy; repeat any revocation that the restored state lacks");
+            warnings.add(
+                    "no running gateway has reported its policy; repeat any revocation that the restored state lacks");
         }
         return describeEpoch(origin, warnings);
     }
@@ -189,10 +201,15 @@ public final class MemberRoutes {
     private List<String> checkArtifacts(Policy policy) {
         Set<String> missing = new TreeSet<>(PoolChange.indexArtifacts(policy).keySet());
         try {
-            missing.removeAll(store.findArtifacts(List.copyOf(missing)).orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join().keySet());
+            missing.removeAll(store.findArtifacts(List.copyOf(missing))
+                    .orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join()
+                    .keySet());
         } catch (CompletionException e) {
             return List.of("the store has not answered; run 'modelpool artifacts verify' when it does");
         }
-        return missing.stream().map(digest -> digest + " is approved, but not in the store; push it again").toList();
+        return missing.stream()
+                .map(digest -> digest + " is approved, but not in the store; push it again")
+                .toList();
     }
 }

@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.util.HashSet;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -19,7 +17,7 @@ import com.dinvale.modelpool.core.policy.ReserveCheck;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -100,11 +98,11 @@ public final class PoolRoutes {
     private CompletableFuture<?> getPool() {
         return writer.commitChange(_ -> null)
                 .thenApplyAsync(
-                state -> new PoolFile(
-                                OptionalLong.of(state.policy().getRevision()),
-                                state.policy().getPolicy().getModelsList())
-                        .formatTree(),
-                executor);
+                        state -> new PoolFile(
+                                        OptionalLong.of(state.policy().getRevision()),
+                                        state.policy().getPolicy().getModelsList())
+                                .formatTree(),
+                        executor);
     }
 
     private List<HistoryView> listHistory(AdminRequest request) {
@@ -173,22 +171,30 @@ public final class PoolRoutes {
     }
 
     /** Looks up the digests of {@code change} that the pool does not approve, and {@code requiredDigests}. */
-    private CompletableFuture<ChangeResult> lookUpAndCommit(AdminRequest request, PoolChange change, Set<String> requiredDigests) {
-        Set<String> approved = new HashSet<>(PoolChange.indexArtifacts(writer.getState().policy().getPolicy()).keySet());
+    private CompletableFuture<ChangeResult> lookUpAndCommit(
+            AdminRequest request, PoolChange change, Set<String> requiredDigests) {
+        Set<String> approved = new HashSet<>(
+                PoolChange.indexArtifacts(writer.getState().policy().getPolicy())
+                        .keySet());
         approved.removeAll(requiredDigests);
         List<String> digests = change.selectNewDigests(approved);
         long startNanos = loop.getNanos();
         return store.findArtifacts(digests)
-                .thenComposeAsync(found -> commitPool(request, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)), loop);
+                .thenComposeAsync(
+                        found -> commitPool(
+                                request, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
+                        loop);
     }
 
-    private CompletableFuture<ChangeResult> commitPool(AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
+    private CompletableFuture<ChangeResult> commitPool(
+            AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
         boolean dryRun = request.hasFlag("dry_run");
         List<String> changes = new ArrayList<>();
         return writer.commitChange(state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
-                    List<ModelPolicy> models = change.resolveModels(current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
+                    List<ModelPolicy> models = change.resolveModels(
+                            current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
                     ReserveCheck.checkReserves(current, models, liveWorkers.get());
                     changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
                     StateCommand.Builder command = Commands.createPolicyChange(
@@ -208,8 +214,10 @@ public final class PoolRoutes {
                             : writer.awaitAcknowledgement(result.revision()).thenApply(_ -> result);
                 })
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
-                    case ArtifactLookup.IncompleteException incomplete -> lookUpAndCommit(request, change, incomplete.getRequiredDigests());
-                    case ReserveCheck.CapacityException _ when loop.getNanos() - termStartNanos < RECONNECT_NANOS ->
+                    case ArtifactLookup.IncompleteException incomplete ->
+                        lookUpAndCommit(request, change, incomplete.getRequiredDigests());
+                    case ReserveCheck.CapacityException _
+                    when loop.getNanos() - termStartNanos < RECONNECT_NANOS ->
                         CompletableFuture.completedFuture(true)
                                 .thenComposeAsync(
                                         _ -> commitPool(request, change, lookup),

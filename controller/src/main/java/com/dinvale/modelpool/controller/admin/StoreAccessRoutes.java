@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import com.dinvale.modelpool.artifact.store.StoreGrant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Tells client commands where the store is, and exchanges their admin token for a grant of the bundled store. */
 public final class StoreAccessRoutes {
@@ -14,7 +14,10 @@ public final class StoreAccessRoutes {
     private final Executor executor;
 
     /** {@code grantIssuer} blocks, and runs on {@code executor}. */
-    public StoreAccessRoutes(Map<String, String> location, Function<StoreGrant.Access, Optional<String>> grantIssuer, Executor executor) {
+    public StoreAccessRoutes(
+            Map<String, String> location,
+            Function<StoreGrant.Access, Optional<String>> grantIssuer,
+            Executor executor) {
         this.location = location;
         this.grantIssuer = grantIssuer;
         this.executor = executor;
@@ -28,7 +31,14 @@ public final class StoreAccessRoutes {
 
     private CompletableFuture<?> issueGrant(StoreGrant.Access access) {
         return CompletableFuture.supplyAsync(
-                () -> Map.of("grant", grantIssuer.apply(access).orElseThrow(() -> new AdminException(409, "the store at " + location.get("url") + " does not accept the token in the leader's --admin-token-file"))),
+                () -> Map.of(
+                        "grant",
+                        grantIssuer
+                                .apply(access)
+                                .orElseThrow(() -> new AdminException(
+                                        409,
+                                        "the store at " + location.get("url")
+                                                + " does not accept the token in the leader's --admin-token-file"))),
                 executor);
     }
 }

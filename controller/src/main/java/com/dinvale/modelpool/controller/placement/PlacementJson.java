@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.PlacementEvent;
 import java.time.Instant;
-import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,8 +30,8 @@ final class PlacementJson {
                 .put("memory_bytes", worker.spec().getMemoryBytes())
                 .put("max_models", worker.spec().getMaxModels());
         if (!withReplicas) {
- return json;
- }
+            return json;
+        }
         ArrayNode replicas = json.putArray("replicas");
         for (ReplicaStatus replica : worker.replicas()) {
             replicas.addObject()

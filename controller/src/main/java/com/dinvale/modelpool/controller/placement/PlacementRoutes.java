@@ -1,9 +1,5 @@
 package com.dinvale.modelpool.controller.placement;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Iterator;
-import java.util.Comparator;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.admin.AdminException;
@@ -14,18 +10,23 @@ import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.core.placement.Planner;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The admin routes for status, models, events and workers. */
 final class PlacementRoutes {
     /** Those that need attention first, then critical ones, then the busiest. */
-    private static final Comparator<ModelView> MOST_NOTABLE_FIRST = Comparator.comparing((ModelView model) -> !needsAttention(model))
+    private static final Comparator<ModelView> MOST_NOTABLE_FIRST = Comparator.comparing(
+                    (ModelView model) -> !needsAttention(model))
             .thenComparing(model -> !model.priority().equals("critical"))
             .thenComparingDouble(model -> -model.traffic().offeredRate())
             .thenComparing(ModelView::name);
@@ -80,7 +81,9 @@ final class PlacementRoutes {
                 context.getPolicy().getRevision(),
                 context.getLeaderId(),
                 planner.isSettled(),
-                workers.stream().map(worker -> PlacementJson.createWorker(worker, withReplicas)).iterator());
+                workers.stream()
+                        .map(worker -> PlacementJson.createWorker(worker, withReplicas))
+                        .iterator());
     }
 
     private ModelsView listModels(AdminRequest request) {

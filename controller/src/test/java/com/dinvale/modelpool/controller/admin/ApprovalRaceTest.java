@@ -1,35 +1,36 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
-import com.dinvale.modelpool.controller.StateWriter;
-import com.dinvale.modelpool.api.proto.StateCommand;
-import java.util.Set;
-import com.dinvale.modelpool.core.policy.ReplicatedState;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import com.dinvale.modelpool.api.pool.PoolFile;
-import com.dinvale.modelpool.core.policy.PoolChange;
-import com.dinvale.modelpool.api.proto.Policy;
-import java.util.OptionalLong;
-import java.util.Objects;
-import com.dinvale.modelpool.transport.NodeLoop;
-import java.util.Map;
-import java.util.List;
-import tools.jackson.databind.json.JsonMapper;
-import com.dinvale.modelpool.api.proto.HistoryEntry;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.BeforeEach;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** An approval, a revocation and a deletion from the store that overlap. */
 class ApprovalRaceTest implements StateWriter {
@@ -41,12 +42,14 @@ class ApprovalRaceTest implements StateWriter {
     private final Set<String> storedDigests = new ConcurrentSkipListSet<>(Set.of(OLD, NEW));
     private final CompletableFuture<Boolean> lookupStarted = new CompletableFuture<>();
     private final CompletableFuture<Boolean> lookupReleased = new CompletableFuture<>();
-    private volatile ReplicatedState state = ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
+    private volatile ReplicatedState state =
+            ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
 
     @BeforeEach
     void approveOldDigest() {
         Executor executor = Thread::startVirtualThread;
-        new PoolRoutes(this, new ArtifactLookup(this::findArtifacts, executor), List::of, loop, executor).registerRoutes(routes);
+        new PoolRoutes(this, new ArtifactLookup(this::findArtifacts, executor), List::of, loop, executor)
+                .registerRoutes(routes);
         approveDigests(OLD).join();
     }
 
@@ -82,11 +85,15 @@ class ApprovalRaceTest implements StateWriter {
 
     @Test
     void lookupThatIsOlderThanItsProtectionApprovesNothing() {
-        PoolChange change = new PoolChange(PoolFile.parseJson(formatPool(NEW)).models(), OptionalLong.empty(), false, false);
-        ArtifactLookup.Result lookup = new ArtifactLookup.Result(Set.of(NEW), Map.of(NEW, ApprovedArtifact.getDefaultInstance()), 0);
+        PoolChange change =
+                new PoolChange(PoolFile.parseJson(formatPool(NEW)).models(), OptionalLong.empty(), false, false);
+        ArtifactLookup.Result lookup =
+                new ArtifactLookup.Result(Set.of(NEW), Map.of(NEW, ApprovedArtifact.getDefaultInstance()), 0);
         Policy policy = state.policy().getPolicy();
-        assertThat(lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(4))).containsKey(NEW);
-        assertThatThrownBy(() -> lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(6))).hasMessageContaining("nothing has changed");
+        assertThat(lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(4)))
+                .containsKey(NEW);
+        assertThatThrownBy(() -> lookup.collectArtifacts(change, policy, TimeUnit.MINUTES.toNanos(6)))
+                .hasMessageContaining("nothing has changed");
     }
 
     private Map<String, ApprovedArtifact> findArtifacts(List<String> digests) {
@@ -94,11 +101,19 @@ class ApprovalRaceTest implements StateWriter {
             lookupStarted.complete(true);
             lookupReleased.join();
         }
-        return digests.stream().filter(storedDigests::contains).collect(Collectors.toMap(digest -> digest, digest -> ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(1).build()));
+        return digests.stream()
+                .filter(storedDigests::contains)
+                .collect(Collectors.toMap(
+                        digest -> digest,
+                        digest -> ApprovedArtifact.newBuilder()
+                                .setDigest(digest)
+                                .setSizeBytes(1)
+                                .build()));
     }
 
     private static byte[] formatPool(String... digests) {
-        Map<String, Object> model = new HashMap<>(Map.of("name", "model", "approved_digests", digests, "quota", Map.of("rate", 1)));
+        Map<String, Object> model =
+                new HashMap<>(Map.of("name", "model", "approved_digests", digests, "quota", Map.of("rate", 1)));
         if (digests.length > 0) {
             model.put("active_digest", digests[0]);
         }
@@ -106,7 +121,8 @@ class ApprovalRaceTest implements StateWriter {
     }
 
     private CompletableFuture<?> approveDigests(String... digests) {
-        AdminRequest request = new AdminRequest("admin", Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)));
+        AdminRequest request =
+                new AdminRequest("admin", Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)));
         RouteTable.Match match = Objects.requireNonNull(routes.findRoute("PUT", new QueryStringDecoder("/v1/pool")));
         return loop.callAndWait(() -> match.handler().handleRequest(request));
     }
@@ -122,12 +138,15 @@ class ApprovalRaceTest implements StateWriter {
     }
 
     @Override
-    public CompletableFuture<ReplicatedState> commitChange(Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
-        return CompletableFuture.supplyAsync(() -> {
-            StateCommand.Builder command = decision.apply(state);
-            state = command == null ? state : state.applyCommand(command.build());
-            return state;
-        }, loop);
+    public CompletableFuture<ReplicatedState> commitChange(
+            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    StateCommand.Builder command = decision.apply(state);
+                    state = command == null ? state : state.applyCommand(command.build());
+                    return state;
+                },
+                loop);
     }
 
     @Override

@@ -1,13 +1,14 @@
 package com.dinvale.modelpool.controller.admin;
 
-import com.dinvale.modelpool.core.VirtualScheduler;
-import org.junit.jupiter.api.Test;
-import com.dinvale.modelpool.api.InvalidInputException;
-import java.util.stream.IntStream;
-import com.dinvale.modelpool.api.proto.ForwardedReply;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ForwardedReply;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LargeQueryQueueTest {
     private static final long MILLISECOND = 1_000_000;
@@ -19,7 +20,10 @@ class LargeQueryQueueTest {
 
     /** Takes 50 ms, and its status is its number. */
     private CompletableFuture<ForwardedReply> runQuery(int bodyBytes) {
-        ForwardedReply reply = ForwardedReply.newBuilder().setStatus(++queryCount).setBody(ByteString.copyFrom(new byte[bodyBytes])).build();
+        ForwardedReply reply = ForwardedReply.newBuilder()
+                .setStatus(++queryCount)
+                .setBody(ByteString.copyFrom(new byte[bodyBytes]))
+                .build();
         CompletableFuture<ForwardedReply> result = new CompletableFuture<>();
         scheduler.schedule(50 * MILLISECOND, () -> result.complete(reply));
         return result;

@@ -1,11 +1,11 @@
 package com.dinvale.modelpool.transport.link;
 
-import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.transport.Transport;
@@ -38,10 +38,10 @@ public final class LeaderLink implements AutoCloseable {
 
         long getPolicyRevision();
 
- /** Returns the policy that a forced restore may recover. Only a gateway has one. */
- default Policy getWholePolicy() {
- return Policy.getDefaultInstance();
-}
+        /** Returns the policy that a forced restore may recover. Only a gateway has one. */
+        default Policy getWholePolicy() {
+            return Policy.getDefaultInstance();
+        }
 
         /** A session has begun. The leader knows only the hello, so the node sends its whole state. */
         void onWelcome(Welcome welcome);
@@ -156,7 +156,9 @@ public final class LeaderLink implements AutoCloseable {
 
         private void sendPolicy() {
             if (link != null) {
-                link.send(NodeMessage.newBuilder().setPolicy(listener.getWholePolicy()).build());
+                link.send(NodeMessage.newBuilder()
+                        .setPolicy(listener.getWholePolicy())
+                        .build());
             }
         }
 
