@@ -69,3 +69,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} does not answer.'
+      - alert: ModelpoolCertificateExpiring
+        expr: min by (job) (modelpool_tls_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: 'A certificate of {{ $labels.job }} expires in {{ $value | humanizeDuration }}.'

@@ -186,7 +186,7 @@ class ArtifactFaultsTest {
                 .contains("may only view");
         String digest = cluster.runCommand("push", file, "--token-file", changeToken)
                 .requireSuccess()
-                .split(" ")[0];
+                .split(" ", 2)[0];
         assertThat(cluster.runCommand("artifacts", "list", "--token-file", viewToken)
                         .requireSuccess())
                 .contains(digest);

@@ -10,8 +10,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -20,7 +24,6 @@ import java.util.Objects;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,14 +51,16 @@ public final class TlsCredentials {
         GRPC_SERVER
     }
 
+    private record Loaded(Map<Usage, SslContext> contexts, Instant expiry) {}
+
     private final Path directory;
-    private Map<Usage, SslContext> contexts;
+    private Loaded loaded;
     private List<Long> loadedTimestamps;
 
     TlsCredentials(Path directory) {
         this.directory = directory;
         loadedTimestamps = readTimestamps();
-        contexts = loadContexts();
+        loaded = loadFiles();
     }
 
     public Path getDirectory() {
@@ -63,17 +68,27 @@ public final class TlsCredentials {
     }
 
     public synchronized SslHandler createHandler(Usage usage, ByteBufAllocator allocator) {
+        reloadChangedFiles();
+        return Objects.requireNonNull(loaded.contexts().get(usage)).newHandler(allocator);
+    }
+
+    /** Returns when the certificate that new connections get expires. */
+    public synchronized Instant getExpiry() {
+        reloadChangedFiles();
+        return loaded.expiry();
+    }
+
+    private void reloadChangedFiles() {
         List<Long> timestamps = readTimestamps();
         if (!timestamps.equals(loadedTimestamps)) {
             loadedTimestamps = timestamps;
             try {
-                contexts = loadContexts();
+                loaded = loadFiles();
                 LOG.info("reloaded TLS credentials from {}", directory);
             } catch (InvalidInputException e) {
                 LOG.warn("keeping the previous TLS credentials: {}", e.getMessage());
             }
         }
-        return Objects.requireNonNull(contexts.get(usage)).newHandler(allocator);
     }
 
     /** Returns the role in the peer's verified certificate, or null if it presented none. */
@@ -110,32 +125,32 @@ public final class TlsCredentials {
         return directory.resolve(name).toFile();
     }
 
-    private Map<Usage, SslContext> loadContexts() {
-        Map<Usage, SslContext> loaded = new EnumMap<>(Usage.class);
+    private Loaded loadFiles() {
         try {
+            NodeIdentity identity = NodeIdentity.readFiles(getFile(CERTIFICATE_FILE), getFile(KEY_FILE));
+            Map<Usage, SslContext> contexts = new EnumMap<>(Usage.class);
             for (Usage usage : Usage.values()) {
-                loaded.put(
+                contexts.put(
                         usage,
-                        createBuilder(usage)
+                        createBuilder(usage, identity.getKey(), identity.getChain())
                                 .trustManager(getFile(AUTHORITY_FILE))
                                 .build());
             }
-        } catch (SSLException | IllegalArgumentException e) {
+            return new Loaded(
+                    contexts, identity.getChain().getFirst().getNotAfter().toInstant());
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidInputException("cannot load TLS credentials from " + directory + ": " + e.getMessage(), e);
         }
-        return loaded;
     }
 
-    private SslContextBuilder createBuilder(Usage usage) {
-        File certificate = getFile(CERTIFICATE_FILE);
-        File key = getFile(KEY_FILE);
+    private static SslContextBuilder createBuilder(Usage usage, PrivateKey key, List<X509Certificate> chain) {
         return switch (usage) {
             case NODE_CLIENT ->
-                SslContextBuilder.forClient().keyManager(certificate, key).endpointIdentificationAlgorithm(null);
-            case NODE_SERVER -> SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE);
-            case HTTP_SERVER -> SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.OPTIONAL);
+                SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null);
+            case NODE_SERVER -> SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE);
+            case HTTP_SERVER -> SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.OPTIONAL);
             case GRPC_SERVER ->
-                SslContextBuilder.forServer(certificate, key)
+                SslContextBuilder.forServer(key, chain)
                         .applicationProtocolConfig(new ApplicationProtocolConfig(
                                 ApplicationProtocolConfig.Protocol.ALPN,
                                 ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,

@@ -21,6 +21,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,23 +173,32 @@ public final class StoreClient implements ArtifactStore {
 
     /** Throws unless the reply has status 200 or {@code otherStatus}. */
     private HttpResponse<InputStream> sendRequest(HttpRequest.Builder request, int otherStatus) {
-        HttpClient client = getHttpClient();
         try {
-            HttpResponse<InputStream> response =
-                    client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            HttpResponse<InputStream> response = exchangeRequest(request.build());
             if (response.statusCode() != 200 && response.statusCode() != otherStatus) {
                 throw new OperationFailedException(
                         "the store at " + url + " answered " + response.statusCode() + readError(response));
             }
             return response;
         } catch (IOException e) {
-            if (url.getScheme().equals("https")) {
-                discardHttpClient(client);
-            }
             throw new OperationFailedException("no reply from the store at " + url + ": " + e, e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new OperationFailedException("interrupted during a request to the store at " + url, e);
+        }
+    }
+
+    /** Under TLS, repeats a failed request once with the current certificates. Every request is idempotent. */
+    private HttpResponse<InputStream> exchangeRequest(HttpRequest request) throws IOException, InterruptedException {
+        HttpClient client = getHttpClient();
+        try {
+            return client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        } catch (IOException e) {
+            if (!url.getScheme().equals("https") || e instanceof HttpTimeoutException) {
+                throw e;
+            }
+            discardHttpClient(client);
+            return getHttpClient().send(request, HttpResponse.BodyHandlers.ofInputStream());
         }
     }
 

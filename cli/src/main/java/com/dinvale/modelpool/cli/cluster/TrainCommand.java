@@ -35,9 +35,6 @@ import picocli.CommandLine.Option;
 public final class TrainCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int REQUEST_COUNT = 200;
-    private static final String POOL = """
-            {"models": [{"name": "training", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
-                         "quota": {"rate": 100000}, "reserve": {"slots": 1, "replicas": 1}}]}""";
     private static final String REQUEST = """
             {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
 
@@ -95,12 +92,10 @@ public final class TrainCommand implements Callable<Integer> {
                         .build()) {
             Path artifact =
                     new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
-            cluster.getAdminClient()
-                    .sendRequest(
-                            "PUT",
-                            "/v1/pool",
-                            POOL.formatted(cluster.pushFiles(List.of(artifact)).getFirst()))
-                    .requireSuccess();
+            String pool = """
+                    {"models": [{"name": "training", "priority": "critical", "approved_digests": ["%s"], "deadline": "5s",
+                                 "quota": {"rate": 100000}, "reserve": {"slots": 1, "replicas": 1}}]}""".formatted(cluster.pushFiles(List.of(artifact)).getFirst());
+            cluster.getAdminClient().sendRequest("PUT", "/v1/pool", pool).requireSuccess();
 
             String gateway = cluster.getManifest()
                     .selectNodes(NodeRole.GATEWAY)

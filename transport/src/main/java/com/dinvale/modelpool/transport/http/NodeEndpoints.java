@@ -3,6 +3,8 @@ package com.dinvale.modelpool.transport.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -71,6 +73,14 @@ public final class NodeEndpoints implements HttpHandler {
             new JvmThreadMetrics().bindTo(registry);
             new FileDescriptorMetrics().bindTo(registry);
             new ProcessorMetrics().bindTo(registry);
+            TlsCredentials credentials = security.getCredentials();
+            if (credentials != null) {
+                Gauge.builder(
+                                "modelpool.tls.certificate.expiry.timestamp.seconds",
+                                () -> credentials.getExpiry().getEpochSecond())
+                        .description("When this node's certificate expires")
+                        .register(registry);
+            }
         }
         meters.bindTo(registry);
         return HttpReply.createResponse(

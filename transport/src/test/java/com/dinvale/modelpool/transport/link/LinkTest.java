@@ -20,13 +20,16 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -124,6 +127,20 @@ class LinkTest {
         assertThat(before.opened).isNotDone();
         issue("new", NodeRole.WORKER, "server");
         assertThat(dial(client, address).opened.get()).isNotNull();
+    }
+
+    @Test
+    void certificateWithoutItsKeyDoesNotReplaceTheCredentials() throws Exception {
+        Address address = listen(issue("authority", NodeRole.WORKER, "server"));
+        Security client = issue("authority", NodeRole.GATEWAY, "client");
+        issue("authority", NodeRole.WORKER, "next");
+        Files.copy(
+                directory.resolve("next/tls.crt"),
+                directory.resolve("server/tls.crt"),
+                StandardCopyOption.REPLACE_EXISTING);
+        assertThat(dial(client, address).opened.get(30, TimeUnit.SECONDS)).isNotNull();
+        assertThatThrownBy(() -> new Security(directory.resolve("server"), false))
+                .hasMessageContaining("tls.key is not the key of tls.crt");
     }
 
     private Security issue(String authority, NodeRole role, String name) {

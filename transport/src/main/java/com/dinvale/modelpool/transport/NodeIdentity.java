@@ -1,0 +1,68 @@
+package com.dinvale.modelpool.transport;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.File;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
+
+/** A node's private key and the certificate chain that belongs to it. */
+final class NodeIdentity {
+    private static final byte[] CHALLENGE = {1};
+
+    private final PrivateKey key;
+    private final List<X509Certificate> chain;
+
+    /** Netty's PEM readers are open only to subclasses. */
+    private abstract static class PemReader extends SslContext {
+        static NodeIdentity readFiles(File certificateFile, File keyFile) throws GeneralSecurityException, IOException {
+            List<X509Certificate> chain = List.of(toX509Certificates(certificateFile));
+            // Netty may return a key of Bouncy Castle, which the JDK's providers do not accept.
+            KeyFactory factory =
+                    KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
+            return new NodeIdentity(
+                    factory.generatePrivate(
+                            new PKCS8EncodedKeySpec(toPrivateKey(keyFile, null).getEncoded())),
+                    chain);
+        }
+    }
+
+    private NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
+        this.key = key;
+        this.chain = chain;
+    }
+
+    /** Throws if the files do not match, as is the case between the replacement of one and of the other. */
+    static NodeIdentity readFiles(File certificateFile, File keyFile) throws GeneralSecurityException, IOException {
+        NodeIdentity identity = PemReader.readFiles(certificateFile, keyFile);
+        Signature signature = Signature.getInstance(
+                switch (identity.key.getAlgorithm()) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> identity.key.getAlgorithm();
+                });
+        signature.initSign(identity.key);
+        signature.update(CHALLENGE);
+        byte[] signed = signature.sign();
+        signature.initVerify(identity.chain.getFirst().getPublicKey());
+        signature.update(CHALLENGE);
+        if (!signature.verify(signed)) {
+            throw new InvalidKeyException(keyFile.getName() + " is not the key of " + certificateFile.getName());
+        }
+        return identity;
+    }
+
+    PrivateKey getKey() {
+        return key;
+    }
+
+    List<X509Certificate> getChain() {
+        return chain;
+    }
+}
