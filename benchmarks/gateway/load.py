@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 PROTOCOLS = ("grpc", "rest-binary", "rest-json")
+# JSON over HTTP/2, on the gRPC port.
+REST_HTTP2 = "rest-http2"
 # A result of the synthetic model, without the model name.
 GRPC_RESULT_BYTES = 265
 TLS_SETUP_SECONDS = 1.5
@@ -75,9 +77,10 @@ def create_request(server: Server, load: Load) -> tuple[str, list[str], bytes]:
         message = encode_field(1, load.model.encode()) + encode_field(5, descriptor) + encode_field(7, contents)
         url = f"{server.scheme}://127.0.0.1:{server.grpc_port}/inference.GRPCInferenceService/ModelInfer"
         return url, ["content-type: application/grpc", "te: trailers"], struct.pack(">BI", 0, len(message)) + message
-    url = f"{server.scheme}://127.0.0.1:{server.http_port}/v2/models/{load.model}/infer"
+    port = server.grpc_port if load.protocol == REST_HTTP2 else server.http_port
+    url = f"{server.scheme}://127.0.0.1:{port}/v2/models/{load.model}/infer"
     tensor = {"name": "input", "datatype": "BYTES", "shape": [1]}
-    if load.protocol == "rest-json":
+    if load.protocol != "rest-binary":
         return url, [], json.dumps({"inputs": [tensor | {"data": [element]}]}).encode()
     head = json.dumps({"inputs": [tensor | {"parameters": {"binary_data_size": len(contents)}}]}).encode()
     return url, [f"inference-header-content-length: {len(head)}"], head + contents
@@ -101,7 +104,8 @@ def read_compiler_seconds(pid: int) -> float:
 def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measurement:
     """Run h2load on cpus for the given time."""
     url, headers, body = create_request(server, load)
-    connections = min(load.grpc_connections, load.in_flight) if load.protocol == "grpc" else load.in_flight
+    http2 = load.protocol in ("grpc", REST_HTTP2)
+    connections = min(load.grpc_connections, load.in_flight) if http2 else load.in_flight
     with tempfile.TemporaryDirectory() as directory:
         body_file, log_file = Path(directory, "body"), Path(directory, "log")
         body_file.write_bytes(body)
@@ -111,9 +115,7 @@ def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measureme
             f"--clients={connections}",
             f"--threads={min(connections, 3)}",
         ]
-        command += (
-            [f"--max-concurrent-streams={load.in_flight // connections}"] if load.protocol == "grpc" else ["--h1"]
-        )
+        command += [f"--max-concurrent-streams={load.in_flight // connections}"] if http2 else ["--h1"]
         command += [f"--header={header}" for header in headers]
         command += [f"--rps={load.rate / connections}"] if load.rate else []
         # Connections are established before the measured interval.

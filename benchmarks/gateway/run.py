@@ -16,7 +16,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from load import PROTOCOLS, Load, Server, read_compiler_seconds, run_load
+from load import PROTOCOLS, REST_HTTP2, Load, Server, read_compiler_seconds, run_load
 
 DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT = DIRECTORY.parent.parent
@@ -37,6 +37,7 @@ listen rest
     server upstream 127.0.0.1:{upstream.http_port}
 listen grpc
     bind 127.0.0.1:{grpc_port} proto h2
+    http-request return status 429 content-type application/json string {{}} if {{ path_beg /v2/models/refused/ }}
     server upstream 127.0.0.1:{upstream.grpc_port} proto h2
 """
 
@@ -274,7 +275,9 @@ def main() -> None:
     cpus = [cpu for cpu in sorted(os.sched_getaffinity(0)) if cpu >= arguments.first_cpu]
     if len(cpus) < 6:
         parser.error(f"6 CPUs from --first-cpu on are needed, but there are {len(cpus)}")
-    saturated = [Load(protocol, model, in_flight=256) for model in ("served", "refused") for protocol in PROTOCOLS]
+    saturated = [
+        Load(protocol, model, in_flight=256) for model in ("served", "refused") for protocol in (*PROTOCOLS, REST_HTTP2)
+    ]
     with ExitStack() as stack:
         benchmark = Benchmark(stack, cpus, arguments.seconds, arguments.repeats)
         if "frontends" in arguments.comparisons:

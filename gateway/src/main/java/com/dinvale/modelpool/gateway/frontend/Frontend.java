@@ -47,19 +47,17 @@ public final class Frontend implements MeterBinder, AutoCloseable {
 
     Frontend(Transport transport, FrontendState state, Settings settings, HttpHandler endpoints) {
         this.state = state;
-        RestReplies restReplies = new RestReplies();
         httpListener = transport.listen(
                 settings.httpAddress(),
                 TlsCredentials.Usage.HTTP_SERVER,
                 FrontendState.MAX_REST_CONNECTIONS,
-                channel -> channel.pipeline().addLast(new RestConnection(state, endpoints, restReplies, channel)));
+                channel -> channel.pipeline().addLast(new RestConnection(state, endpoints, channel)));
         try {
-            GrpcHeaders grpcHeaders = new GrpcHeaders();
             grpcListener = transport.listen(
                     settings.grpcAddress(),
                     TlsCredentials.Usage.GRPC_SERVER,
                     FrontendState.MAX_GRPC_CONNECTIONS,
-                    channel -> GrpcConnection.install(state, grpcHeaders, channel));
+                    channel -> Http2ServerConnection.install(state, endpoints, channel));
         } catch (RuntimeException e) {
             httpListener.close();
             throw e;

@@ -290,7 +290,7 @@ abstract class FrontendCall implements InferenceCall {
     }
 
     /** The reply has left the gateway's buffers, or the client has gone. */
-    final void close() {
+    public final void close() {
         if (phase == Phase.CLOSED) {
             return;
         }
@@ -304,7 +304,7 @@ abstract class FrontendCall implements InferenceCall {
     }
 
     /** Ends the call if it has waited too long for its client to send or to read. */
-    final void checkTimeout(long nowNanos) {
+    public final void checkTimeout(long nowNanos) {
         long timeoutNanos = state.getTransferTimeoutNanos(memory.isAccountExhausted());
         if (phase == Phase.RECEIVING
                 && (nowNanos - body.getProgressNanos() > timeoutNanos

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -36,6 +37,8 @@ final class FrontendState {
     final ClientKeys clientKeys;
     final CodecThreads codecThreads;
     final ReadScheduler readScheduler;
+    final RestReplies restReplies = new RestReplies();
+    final GrpcHeaders grpcHeaders = new GrpcHeaders();
     final BufferBudget budget = new BufferBudget();
     final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
     final Set<ClientConnection> connections = new HashSet<>();
@@ -87,6 +90,12 @@ final class FrontendState {
                 reason.getOutcome() == Outcome.OVERLOAD
                         ? ThreadLocalRandom.current().nextInt(50, 150)
                         : 0);
+    }
+
+    /** Counts a malformed request, and returns its failure. */
+    Failure recordInvalidRequest(InvalidInputException cause) {
+        invalidRequestCount++;
+        return Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(cause.getMessage()));
     }
 
     long getTransferTimeoutNanos(boolean shortage) {

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
+
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
@@ -9,8 +11,8 @@ import io.netty.handler.codec.http2.Http2Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
-final class GrpcCall extends FrontendCall implements GrpcStream {
-    private final GrpcConnection grpc;
+final class GrpcCall extends FrontendCall implements StreamCall {
+    private final Http2ServerConnection connection;
     private final Http2Stream stream;
     private final Compression encoding;
     private int prefixByteCount;
@@ -18,13 +20,13 @@ final class GrpcCall extends FrontendCall implements GrpcStream {
     private long remainingBytes;
 
     GrpcCall(
-            GrpcConnection grpc,
+            Http2ServerConnection connection,
             Http2Stream stream,
             @Nullable CharSequence authorization,
             long timeoutNanos,
             Compression encoding) {
-        super(grpc.getClient(), new GrpcCodec(), authorization, timeoutNanos);
-        this.grpc = grpc;
+        super(connection.getClient(), new GrpcCodec(), authorization, timeoutNanos);
+        this.connection = connection;
         this.stream = stream;
         this.encoding = encoding;
     }
@@ -69,26 +71,17 @@ final class GrpcCall extends FrontendCall implements GrpcStream {
 
     @Override
     void writeResult(ByteBuf reply) {
-        grpc.writeResult(stream, reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES));
+        reply.setByte(0, 0).setInt(1, reply.writerIndex() - PREFIX_BYTES);
+        connection.writeReply(stream, GrpcHeaders.RESPONSE, reply, GrpcHeaders.SUCCESS);
     }
 
     @Override
     void writeFailure(Failure failure) {
-        grpc.writeFailure(stream, failure);
+        connection.writeGrpcFailure(stream, failure);
     }
 
     @Override
     void abortReply() {
-        grpc.abortStream(stream);
-    }
-
-    @Override
-    public void checkStreamTimeout(long nowNanos) {
-        checkTimeout(nowNanos);
-    }
-
-    @Override
-    public void closeStream() {
-        close();
+        connection.abortStream(stream);
     }
 }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and creates the headers and trailers of gRPC. Confined to the event loop. */
 final class GrpcHeaders {
+    /** The compression flag and the length that precede each message. */
+    static final int PREFIX_BYTES = 5;
+
     static final AsciiString TIMEOUT = AsciiString.cached("grpc-timeout");
     static final AsciiString ENCODING = AsciiString.cached("grpc-encoding");
     static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
+
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
@@ -18,13 +20,11 @@ import io.netty.handler.codec.http2.Http2Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call for health, metadata or reflection. It answers each message as soon as that is complete. */
-final class GrpcMetadataCall implements GrpcStream {
+final class GrpcMetadataCall implements StreamCall {
     /** Applies to all messages of a stream together. */
     private static final int MAX_STREAM_BYTES = 2048;
 
     private static final int MAX_REFLECTION_MESSAGES = 16;
-    /** Up to this size a call needs no reservation, so that health checks pass under any load. */
-    private static final int UNRESERVED_BYTES = 256;
 
     enum Method {
         SERVER_LIVE,
@@ -36,11 +36,11 @@ final class GrpcMetadataCall implements GrpcStream {
 
         static @Nullable Method findByPath(String path) {
             return switch (path) {
-                case GrpcConnection.SERVICE_PATH + "ServerLive" -> SERVER_LIVE;
-                case GrpcConnection.SERVICE_PATH + "ServerReady" -> SERVER_READY;
-                case GrpcConnection.SERVICE_PATH + "ServerMetadata" -> SERVER_METADATA;
-                case GrpcConnection.SERVICE_PATH + "ModelReady" -> MODEL_READY;
-                case GrpcConnection.SERVICE_PATH + "ModelMetadata" -> MODEL_METADATA;
+                case StreamRouter.SERVICE_PATH + "ServerLive" -> SERVER_LIVE;
+                case StreamRouter.SERVICE_PATH + "ServerReady" -> SERVER_READY;
+                case StreamRouter.SERVICE_PATH + "ServerMetadata" -> SERVER_METADATA;
+                case StreamRouter.SERVICE_PATH + "ModelReady" -> MODEL_READY;
+                case StreamRouter.SERVICE_PATH + "ModelMetadata" -> MODEL_METADATA;
                 case "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
                         "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo" -> REFLECTION;
                 default -> null;
@@ -48,7 +48,7 @@ final class GrpcMetadataCall implements GrpcStream {
         }
     }
 
-    private final GrpcConnection grpc;
+    private final Http2ServerConnection connection;
     private final FrontendState state;
     private final Http2Stream stream;
     private final Method method;
@@ -56,24 +56,23 @@ final class GrpcMetadataCall implements GrpcStream {
     private final Compression encoding;
     private final ByteBuf received = Unpooled.buffer(0);
     private final long arrivalNanos;
+    private final MetadataReservation reservation;
     private int messageCount;
-
-    private int heldBytes;
-    private int reservedBytes;
     private boolean ended;
 
     GrpcMetadataCall(
-            GrpcConnection grpc,
+            Http2ServerConnection connection,
             Http2Stream stream,
             Method method,
             @Nullable CharSequence authorization,
             Compression encoding) {
-        this.grpc = grpc;
-        this.state = grpc.getClient().state;
+        this.connection = connection;
+        this.state = connection.getClient().state;
         this.stream = stream;
         this.method = method;
         this.authorization = authorization;
         this.encoding = encoding;
+        reservation = new MetadataReservation(connection.getClient());
         arrivalNanos = state.loop.getNanos();
     }
 
@@ -87,7 +86,7 @@ final class GrpcMetadataCall implements GrpcStream {
                     Reason.TOO_LARGE, "a metadata call is limited to " + MAX_STREAM_BYTES + " bytes"));
             return;
         }
-        if (!reserveOrRefuse(data.readableBytes())) {
+        if (!passesCheck(reservation.addBytes(data.readableBytes()))) {
             return;
         }
         received.writeBytes(data);
@@ -164,10 +163,10 @@ final class GrpcMetadataCall implements GrpcStream {
 
     private void writeMessage(MessageLite message) {
         byte[] encoded = message.toByteArray();
-        if (!reserveOrRefuse(encoded.length)) {
+        if (!passesCheck(reservation.addBytes(encoded.length))) {
             return;
         }
-        grpc.writeMessage(
+        connection.writeGrpcMessage(
                 stream,
                 Unpooled.buffer(PREFIX_BYTES + encoded.length)
                         .writeByte(0)
@@ -175,46 +174,26 @@ final class GrpcMetadataCall implements GrpcStream {
                         .writeBytes(encoded));
     }
 
-    private boolean reserveOrRefuse(int addedBytes) {
-        heldBytes += addedBytes;
-        if (heldBytes > UNRESERVED_BYTES) {
-            releaseReservation();
-            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES
-                    || !state.budget.tryReserve(state.metadataUsage, grpc.getClient().usage, heldBytes)) {
-                endCall(state.createFailure(
-                        Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached"));
-                return false;
-            }
-            reservedBytes = heldBytes;
-        }
-        return true;
-    }
-
-    private void releaseReservation() {
-        state.budget.release(state.metadataUsage, grpc.getClient().usage, reservedBytes);
-        reservedBytes = 0;
-    }
-
     private void endCall(@Nullable Failure failure) {
         ended = true;
         if (failure == null) {
-            grpc.writeSuccess(stream);
+            connection.writeGrpcSuccess(stream);
         } else {
-            grpc.writeFailure(stream, failure);
+            connection.writeGrpcFailure(stream, failure);
         }
     }
 
     @Override
-    public void checkStreamTimeout(long nowNanos) {
+    public void checkTimeout(long nowNanos) {
         if (nowNanos - arrivalNanos > state.getTransferTimeoutNanos(false)) {
             ended = true;
-            grpc.abortStream(stream);
+            connection.abortStream(stream);
         }
     }
 
     @Override
-    public void closeStream() {
+    public void close() {
         ended = true;
-        releaseReservation();
+        reservation.release();
     }
 }

@@ -5,16 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.gateway.frontend.RestReplies.Reply;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
-import com.dinvale.modelpool.transport.TlsCredentials;
-import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
-import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -35,11 +29,8 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RestConnection extends HttpRequestDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(RestConnection.class);
-    private static final AsciiString JSON_LENGTH_HEADER = AsciiString.cached("Inference-Header-Content-Length");
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     /** Room for the longest head of a result. */
     private static final int RESULT_HEAD_BYTES = 192;
@@ -60,15 +50,12 @@ final class RestConnection extends HttpRequestDecoder {
     private static final int WRITE_BYTES = 256 << 10;
 
     private final FrontendState state;
-    private final HttpHandler endpoints;
-    private final RestReplies replies;
+    private final RestApi api;
     private final ClientConnection client;
     private final HeaderCountLimit headerLimit;
     private final List<Object> parts = new ArrayList<>(2);
     private final ChannelFutureListener replyListener = this::finishReply;
     private @Nullable RestCall call;
-    private String lastUri = "";
-    private @Nullable ModelRoute lastRoute;
     private boolean receiving;
     private boolean replyPending;
     private boolean replyStarted;
@@ -79,7 +66,7 @@ final class RestConnection extends HttpRequestDecoder {
     private boolean active;
     private long lastActiveNanos;
 
-    RestConnection(FrontendState state, HttpHandler endpoints, RestReplies replies, Channel channel) {
+    RestConnection(FrontendState state, HttpHandler endpoints, Channel channel) {
         HeaderCountLimit limit = new HeaderCountLimit();
         HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
         super(new HttpDecoderConfig()
@@ -89,8 +76,7 @@ final class RestConnection extends HttpRequestDecoder {
                 .setTrailersFactory(headers));
         headerLimit = limit;
         this.state = state;
-        this.endpoints = endpoints;
-        this.replies = replies;
+        api = new RestApi(state, endpoints, channel);
         client = new ClientConnection(state, channel, this::checkTimeouts, () -> {});
         lastActiveNanos = state.loop.getNanos();
     }
@@ -172,7 +158,7 @@ final class RestConnection extends HttpRequestDecoder {
         } else if (call != null) {
             call.refuse(failure);
         } else if (!replyStarted) {
-            writeReply(replies.encodeFailure(failure));
+            writeFailure(failure);
         }
     }
 
@@ -182,19 +168,9 @@ final class RestConnection extends HttpRequestDecoder {
         boolean requestedKeepAlive = keepAlive;
         keepAlive &= !awaitsContinue;
         try {
-            if (!request.uri().equals(lastUri)) {
-                lastRoute = ModelRoute.parseUri(request.uri());
-                lastUri = request.uri();
-            }
-            if (lastRoute != null && lastRoute.action().equals("infer")) {
-                startInference(request, lastRoute);
-            } else {
-                answerMetadata(request, lastRoute);
-            }
+            startCall(request);
         } catch (InvalidInputException e) {
-            state.invalidRequestCount++;
-            writeReply(
-                    replies.encodeFailure(Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage()))));
+            writeFailure(state.recordInvalidRequest(e));
         }
         if (awaitsContinue && !replyStarted) {
             keepAlive = requestedKeepAlive;
@@ -202,19 +178,17 @@ final class RestConnection extends HttpRequestDecoder {
         }
     }
 
-    private void startInference(HttpRequest request, ModelRoute route) {
-        if (!request.method().equals(HttpMethod.POST)) {
-            throw new InvalidInputException("inference takes POST, not " + request.method());
-        }
+    private void startCall(HttpRequest request) {
         HttpHeaders headers = request.headers();
+        CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
+        JsonCodec codec = api.createCodec(request.method(), request.uri(), headers.get(RestApi.JSON_LENGTH_NAME));
+        if (codec == null) {
+            replyStarted = true;
+            api.answerRequest(request.method(), request.uri(), authorization, this::writeReply);
+            return;
+        }
         Compression compression = Compression.parseName(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-        int jsonBytes = parseJsonLength(headers.get(JSON_LENGTH_HEADER));
-        ModelSignature signature = jsonBytes == 0
-                ? state.backend.findSignature(route.modelName(), Metadata.toDigest(route.version()))
-                : null;
-        RestCall started = new RestCall(
-                new JsonCodec(route.modelName(), route.version(), jsonBytes, signature),
-                state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION)));
+        RestCall started = new RestCall(codec, authorization);
         call = started;
         started.startBody(
                 HttpUtil.isTransferEncodingChunked(request)
@@ -223,71 +197,14 @@ final class RestConnection extends HttpRequestDecoder {
                 compression);
     }
 
-    private static int parseJsonLength(@Nullable String text) {
-        try {
-            int length = text == null ? JsonCodec.WHOLE_BODY : Integer.parseUnsignedInt(text);
-            return text != null && length < 0 ? Integer.MAX_VALUE : length;
-        } catch (NumberFormatException e) {
-            throw new InvalidInputException(JSON_LENGTH_HEADER + " '" + text + "' is not a number of bytes", e);
-        }
+    private void writeFailure(Failure failure) {
+        writeReply(state.restReplies.encodeFailure(failure));
     }
 
-    private void answerMetadata(HttpRequest request, @Nullable ModelRoute route) {
-        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-        if (route == null && !uri.rawPath().equals("/v2") && !uri.rawPath().equals("/v2/")) {
-            callEndpoints(request, uri);
-            return;
-        }
-        if (!request.method().equals(HttpMethod.GET) && !headOnly) {
-            throw new InvalidInputException(
-                    uri.rawPath() + " takes GET, not " + request.method() + "; inference is at /v2/models/NAME/infer");
-        }
-        Failure failure = route == null
-                ? state.clientKeys.checkAccess(authorization, null)
-                : Metadata.checkModel(state, authorization, route.modelName(), route.version());
-        if (failure != null) {
-            writeReply(replies.encodeFailure(failure));
-        } else if (route == null) {
-            writeReply(RestReplies.encodeServerMetadata());
-        } else if (route.action().isEmpty()) {
-            writeReply(
-                    RestReplies.encodeModelMetadata(Metadata.describeModel(state, route.modelName(), route.version())));
-        } else {
-            writeReply(RestReplies.encodeModelReadiness(
-                    route.modelName(),
-                    state.backend.isModelReady(route.modelName(), Metadata.toDigest(route.version()))));
-        }
-    }
-
-    private void callEndpoints(HttpRequest request, QueryStringDecoder uri) {
-        replyStarted = true;
-        endpoints
-                .handleCall(new HttpCall(
-                        request.method(),
-                        uri,
-                        request.headers(),
-                        ByteBuffer.allocate(0),
-                        TlsCredentials.findPeerRole(client.channel)))
-                .exceptionally(cause -> {
-                    LOG.error("HTTP handler failed", cause);
-                    return HttpReply.createError(500, "internal error: " + cause.getMessage());
-                })
-                .thenAcceptAsync(
-                        response -> {
-                            String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);
-                            writeReply(new Reply(
-                                    RestReplies.encodeHead(response.status().code(), contentType, ""),
-                                    ByteBufUtil.getBytes(response.content())));
-                            response.release();
-                        },
-                        state.loop);
-    }
-
-    private void writeReply(Reply reply) {
-        ByteBuf output = client.channel.alloc().ioBuffer(reply.head().length + reply.body().length + 64);
-        output.writeBytes(reply.head()).writeBytes(encodeLastHeaders("", reply.body().length));
-        sendReply(headOnly ? output : output.writeBytes(reply.body()));
+    private void writeReply(RestReply reply) {
+        ByteBuf output = client.channel.alloc().ioBuffer(reply.head.length + reply.body.length + 64);
+        output.writeBytes(reply.head).writeBytes(encodeLastHeaders("", reply.body.length));
+        sendReply(headOnly ? output : output.writeBytes(reply.body));
     }
 
     private byte[] encodeLastHeaders(String firstHeader, int bodyBytes) {
@@ -378,9 +295,9 @@ final class RestConnection extends HttpRequestDecoder {
         @Override
         void writeResult(ByteBuf reply) {
             boolean binary = codec.getResultJsonBytes() != JsonCodec.WHOLE_BODY;
-            byte[] head = binary ? RestReplies.BINARY_RESULT_HEAD : RestReplies.JSON_RESULT_HEAD;
+            byte[] head = (binary ? RestReply.BINARY_RESULT : RestReply.JSON_RESULT).head;
             byte[] lastHeaders = encodeLastHeaders(
-                    binary ? JSON_LENGTH_HEADER + ": " + codec.getResultJsonBytes() + "\r\n" : "",
+                    binary ? RestApi.JSON_LENGTH_HEADER + ": " + codec.getResultJsonBytes() + "\r\n" : "",
                     reply.writerIndex() - RESULT_HEAD_BYTES);
             int startIndex = RESULT_HEAD_BYTES - lastHeaders.length - head.length;
             sendReply(reply.setBytes(startIndex, head)
@@ -390,7 +307,7 @@ final class RestConnection extends HttpRequestDecoder {
 
         @Override
         void writeFailure(Failure failure) {
-            writeReply(replies.encodeFailure(failure));
+            RestConnection.this.writeFailure(failure);
         }
 
         @Override

@@ -111,7 +111,7 @@ final class RawGrpcClient implements AutoCloseable {
                 .method("POST")
                 .scheme("http")
                 .authority("localhost")
-                .path(method.startsWith("/") ? method : GrpcConnection.SERVICE_PATH + method)
+                .path(method.startsWith("/") ? method : StreamRouter.SERVICE_PATH + method)
                 .add("content-type", "application/grpc");
         for (int index = 0; index < fields.length; index += 2) {
             headers.set(fields[index], fields[index + 1]);
@@ -177,9 +177,9 @@ final class RawGrpcClient implements AutoCloseable {
                 } catch (Http2Exception e) {
                     throw new IOException(e);
                 }
-                if ((flags & Http2Flags.END_STREAM) != 0) {
-                    endedStreams.add(frameStreamId);
-                }
+            }
+            if (type <= Http2FrameTypes.HEADERS && (flags & Http2Flags.END_STREAM) != 0) {
+                endedStreams.add(frameStreamId);
             }
             goAwayReceived |= type == Http2FrameTypes.GO_AWAY;
         }

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -115,8 +116,27 @@ final class JsonElements {
         if (quoteIndex < 0) {
             return -1;
         }
-        int endIndex = body.indexOf(quoteIndex + 1, body.writerIndex(), (byte) '"');
-        return body.indexOf(quoteIndex + 1, endIndex, (byte) '\\') < 0 ? endIndex - quoteIndex - 1 : -1;
+        int endIndex = findByte(body, quoteIndex + 1, body.writerIndex(), '"');
+        return findByte(body, quoteIndex + 1, endIndex, '\\') < 0 ? endIndex - quoteIndex - 1 : -1;
+    }
+
+    /** Like {@link ByteBuf#indexOf}, which on a composite buffer looks a component up for every eight bytes. */
+    private static int findByte(ByteBuf body, int startIndex, int endIndex, char value) {
+        if (!(body instanceof CompositeByteBuf composite)) {
+            return body.indexOf(startIndex, endIndex, (byte) value);
+        }
+        for (int index = startIndex; index < endIndex; ) {
+            int componentIndex = composite.toComponentIndex(index);
+            int offset = composite.toByteIndex(componentIndex);
+            ByteBuf component = composite.internalComponent(componentIndex);
+            int limit = Math.min(component.capacity(), endIndex - offset);
+            int foundIndex = component.indexOf(index - offset, limit, (byte) value);
+            if (foundIndex >= 0) {
+                return offset + foundIndex;
+            }
+            index = offset + limit;
+        }
+        return -1;
     }
 
     private static boolean readFloatingPoint(JsonParser parser, String name, DataType dataType, ByteBuf target) {

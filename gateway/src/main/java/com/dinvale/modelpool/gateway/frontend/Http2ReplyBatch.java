@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -22,21 +23,21 @@ import org.jspecify.annotations.Nullable;
  * nine promises for each (journal/gateway-cpu.md). The batch shares the codec's HPACK table and windows, and precedes it
  * in the pipeline, so that all frames leave in the order of their encoding.
  */
-final class GrpcReplyBatch extends ChannelOutboundHandlerAdapter {
+final class Http2ReplyBatch extends ChannelOutboundHandlerAdapter {
     /** Every client accepts frames of this size. */
-    static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+    private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
     private static final int INITIAL_BYTES = 4096;
-    private static final int LAST_HEADERS = Http2Flags.END_HEADERS | Http2Flags.END_STREAM;
 
     private final Http2ConnectionHandler codec;
     private final Http2HeadersEncoder headersEncoder;
     private final Http2RemoteFlowController windows;
+    private final ByteBuf headerBlock = Unpooled.buffer(0);
     private @Nullable ChannelHandlerContext context;
     private ByteBuf frames = Unpooled.EMPTY_BUFFER;
     private @Nullable ChannelPromise written;
 
-    GrpcReplyBatch(Http2ConnectionHandler codec) {
+    Http2ReplyBatch(Http2ConnectionHandler codec) {
         this.codec = codec;
         headersEncoder = (Http2HeadersEncoder) codec.encoder().configuration().headersConfiguration();
         windows = codec.encoder().flowController();
@@ -58,11 +59,9 @@ final class GrpcReplyBatch extends ChannelOutboundHandlerAdapter {
                 && getContext().channel().isWritable();
     }
 
-    /**
-     * Adds a reply that {@link #accepts} allowed, and releases {@code message}. Without a message, the reply has only
-     * {@code trailers}, which must fit one frame. The stream closes when the batch has been written.
-     */
-    void addReply(Http2Stream stream, ByteBuf message, Http2Headers trailers) throws Http2Exception {
+    /** Adds a reply that {@link #accepts} allowed, and releases {@code body}. The stream closes when it is written. */
+    ChannelFuture addReply(Http2Stream stream, Http2Headers headers, ByteBuf body, @Nullable Http2Headers trailers)
+            throws Http2Exception {
         ChannelPromise promise = written;
         if (promise == null) {
             frames = getContext().alloc().ioBuffer(INITIAL_BYTES);
@@ -70,32 +69,37 @@ final class GrpcReplyBatch extends ChannelOutboundHandlerAdapter {
             written = promise;
         }
         try {
-            int dataBytes = message.readableBytes();
+            int dataBytes = body.readableBytes();
+            addHeaders(stream, headers, dataBytes == 0);
             if (dataBytes > 0) {
-                addHeaders(stream, GrpcHeaders.RESPONSE, Http2Flags.END_HEADERS);
-                addFrameHeader(stream, Http2FrameTypes.DATA, 0, dataBytes).writeBytes(message);
+                int flags = trailers == null ? Http2Flags.END_STREAM : 0;
+                addFrameHeader(stream, Http2FrameTypes.DATA, flags, dataBytes).writeBytes(body);
                 windows.incrementWindowSize(codec.connection().connectionStream(), -dataBytes);
             }
-            addHeaders(stream, trailers, LAST_HEADERS);
+            if (trailers != null) {
+                addHeaders(stream, trailers, true);
+            }
         } finally {
-            message.release();
+            body.release();
         }
         codec.closeStreamLocal(stream.headersSent(false), promise);
         if (frames.readableBytes() >= MAX_FRAME_BYTES) {
             writeBatch();
         }
+        return promise;
     }
 
-    private void addHeaders(Http2Stream stream, Http2Headers headers, int flags) throws Http2Exception {
-        int frameIndex = frames.writerIndex();
-        try {
-            headersEncoder.encodeHeaders(
-                    stream.id(), headers, addFrameHeader(stream, Http2FrameTypes.HEADERS, flags, 0));
-        } catch (Http2Exception e) {
-            frames.writerIndex(frameIndex);
-            throw e;
-        }
-        frames.setMedium(frameIndex, frames.writerIndex() - frameIndex - Http2CodecUtil.FRAME_HEADER_LENGTH);
+    private void addHeaders(Http2Stream stream, Http2Headers headers, boolean endOfStream) throws Http2Exception {
+        headersEncoder.encodeHeaders(stream.id(), headers, headerBlock.clear());
+        byte type = Http2FrameTypes.HEADERS;
+        int flags = endOfStream ? Http2Flags.END_STREAM : 0;
+        do {
+            int payloadBytes = Math.min(headerBlock.readableBytes(), MAX_FRAME_BYTES);
+            flags |= payloadBytes == headerBlock.readableBytes() ? Http2Flags.END_HEADERS : 0;
+            addFrameHeader(stream, type, flags, payloadBytes).writeBytes(headerBlock, payloadBytes);
+            type = Http2FrameTypes.CONTINUATION;
+            flags = 0;
+        } while (headerBlock.isReadable());
     }
 
     private ByteBuf addFrameHeader(Http2Stream stream, byte type, int flags, int payloadBytes) {

@@ -1,15 +1,12 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.transport.http.HttpHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
@@ -24,9 +21,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,15 +29,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One gRPC connection, directly on Netty's HTTP/2 codec. The replies of one loop iteration share a system call. */
-final class GrpcConnection extends Http2ConnectionHandler {
-    static final String SERVICE_PATH = "/inference.GRPCInferenceService/";
+/**
+ * One connection of the gRPC port, directly on Netty's HTTP/2 codec. The replies of one loop iteration share a system
+ * call.
+ */
+final class Http2ServerConnection extends Http2ConnectionHandler {
     static final int MAX_STREAMS_PER_CONNECTION = 4096;
-    private static final AsciiString INFER_PATH = AsciiString.cached(SERVICE_PATH + "ModelInfer");
-    /** Beyond this many streams on all connections, each connection still gets {@link #GUARANTEED_STREAMS}. */
-    private static final int MAX_STREAMS = 32768;
-
-    private static final int GUARANTEED_STREAMS = 16;
     /** The buffer budget bounds memory, so the windows only have to cover the bandwidth-delay product. */
     private static final int WINDOW_BYTES = 8 << 20;
 
@@ -50,16 +42,13 @@ final class GrpcConnection extends Http2ConnectionHandler {
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
 
-    /** Trailers with this much text fit one frame, although percent-encoding takes up to nine bytes for a character. */
-    private static final int MAX_BATCHED_TEXT_LENGTH = GrpcReplyBatch.MAX_FRAME_BYTES / 16;
-
-    private static final Logger LOG = LoggerFactory.getLogger(GrpcConnection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Http2ServerConnection.class);
 
     private final FrontendState state;
     private final ClientConnection client;
-    private final GrpcHeaders grpcHeaders;
+    private final StreamRouter router;
     private final Http2Connection.PropertyKey callKey;
-    private final GrpcReplyBatch replyBatch;
+    private final Http2ReplyBatch replyBatch;
     private final Runnable flushTask = this::flushWrites;
     private @Nullable ChannelHandlerContext context;
     private boolean flushScheduled;
@@ -70,22 +59,22 @@ final class GrpcConnection extends Http2ConnectionHandler {
     /** The stream whose last frame is being read; the codec marks it half-closed only afterwards. */
     private @Nullable Http2Stream endingStream;
 
-    static void install(FrontendState state, GrpcHeaders grpcHeaders, Channel channel) {
-        GrpcConnection connection = new Builder(state, grpcHeaders, channel).build();
+    static void install(FrontendState state, HttpHandler endpoints, Channel channel) {
+        Http2ServerConnection connection = new Builder(state, endpoints, channel).build();
         channel.pipeline().addLast(connection.replyBatch, connection);
         state.grpcConnectionCount++;
         channel.closeFuture().addListener(closed -> state.grpcConnectionCount--);
     }
 
-    private GrpcConnection(
+    private Http2ServerConnection(
             Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
         super(decoder, encoder, settings);
         state = builder.state;
-        grpcHeaders = builder.grpcHeaders;
         client = new ClientConnection(state, builder.channel, this::checkTimeouts, this::sendGoAway);
         lastActiveNanos = state.loop.getNanos();
         callKey = connection().newKey();
-        replyBatch = new GrpcReplyBatch(this);
+        router = new StreamRouter(this, new RestApi(state, builder.endpoints, builder.channel));
+        replyBatch = new Http2ReplyBatch(this);
         FrameListener listener = new FrameListener();
         connection().addListener(listener);
         decoder.frameListener(listener);
@@ -134,50 +123,55 @@ final class GrpcConnection extends Http2ConnectionHandler {
         if (Http2CodecUtil.getEmbeddedHttp2Exception(cause) != null) {
             super.exceptionCaught(context, cause);
         } else {
-            LOG.debug("closing a gRPC connection", cause);
+            LOG.debug("closing an HTTP/2 connection", cause);
             context.close();
         }
     }
 
-    private void startCall(Http2Stream stream, Http2Headers headers) {
-        CharSequence contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
-        if (contentType == null || !AsciiString.of(contentType).startsWith(GrpcHeaders.CONTENT_TYPE)) {
-            writeEnd(
-                    stream,
-                    ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText()));
-            return;
-        }
-        if (state.openStreamCount > MAX_STREAMS && connection().numActiveStreams() > GUARANTEED_STREAMS) {
-            state.bufferRefusalCount++;
-            client.recordLowPriorityRead(true);
-            writeFailure(
-                    stream,
-                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + MAX_STREAMS + " open streams"));
-            return;
-        }
-        try {
-            CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
-            Compression encoding = Compression.parseName(headers.get(GrpcHeaders.ENCODING));
-            if (INFER_PATH.contentEquals(headers.path())) {
-                long timeoutNanos = GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT));
-                stream.setProperty(callKey, new GrpcCall(this, stream, authorization, timeoutNanos, encoding));
-                return;
+    /** Passes the data and the events of {@code stream} to {@code call}. */
+    void setCall(Http2Stream stream, StreamCall call) {
+        stream.setProperty(callKey, call);
+    }
+
+    /** Writes a whole response. Takes ownership of {@code body}, which is not empty if there are {@code trailers}. */
+    void writeReply(Http2Stream stream, Http2Headers headers, ByteBuf body, @Nullable Http2Headers trailers) {
+        ChannelHandlerContext context = getContext();
+        if (replyBatch.accepts(stream, body.readableBytes())) {
+            try {
+                finishReply(stream, replyBatch.addReply(stream, headers, body, trailers));
+            } catch (Http2Exception e) {
+                onError(context, true, e);
             }
-            String path = String.valueOf(headers.path());
-            GrpcMetadataCall.Method method = GrpcMetadataCall.Method.findByPath(path);
-            if (method == null) {
-                writeEnd(stream, GrpcHeaders.createUnimplemented(path));
+        } else if (!body.isReadable()) {
+            body.release();
+            writeLastHeaders(stream, headers);
+        } else {
+            encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
+            var written = encoder().writeData(context, stream.id(), body, 0, trailers == null, context.newPromise());
+            if (trailers == null) {
+                finishReply(stream, written);
             } else {
-                stream.setProperty(callKey, new GrpcMetadataCall(this, stream, method, authorization, encoding));
+                writeLastHeaders(stream, trailers);
             }
-        } catch (InvalidInputException e) {
-            state.invalidRequestCount++;
-            writeFailure(stream, Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage())));
         }
     }
 
-    /** Takes ownership of {@code message}, which has its length prefix. */
-    void writeMessage(Http2Stream stream, ByteBuf message) {
+    /** A failure has no reservation, so its body is left out rather than kept until the client's window has room. */
+    void writeRestFailure(Http2Stream stream, Failure failure) {
+        RestReply reply = state.restReplies.encodeFailure(failure);
+        ByteBuf body = replyBatch.accepts(stream, reply.body.length)
+                ? Unpooled.wrappedBuffer(reply.body)
+                : Unpooled.EMPTY_BUFFER;
+        writeReply(stream, reply.getHttp2Headers(), body, null);
+    }
+
+    void writeGrpcFailure(Http2Stream stream, Failure failure) {
+        writeReply(
+                stream, state.grpcHeaders.createFailure(failure, stream.isHeadersSent()), Unpooled.EMPTY_BUFFER, null);
+    }
+
+    /** Takes ownership of {@code message}, which has its length prefix. More messages may follow. */
+    void writeGrpcMessage(Http2Stream stream, ByteBuf message) {
         ChannelHandlerContext context = getContext();
         if (!stream.isHeadersSent()) {
             encoder().writeHeaders(context, stream.id(), GrpcHeaders.RESPONSE, 0, false, context.newPromise());
@@ -186,56 +180,29 @@ final class GrpcConnection extends Http2ConnectionHandler {
         scheduleFlush();
     }
 
-    /** Writes the only message of a call, as {@link #writeMessage} does, and the trailers. */
-    void writeResult(Http2Stream stream, ByteBuf message) {
-        if (!tryBatchReply(stream, message, GrpcHeaders.SUCCESS)) {
-            writeMessage(stream, message);
-            writeSuccess(stream);
-        }
-    }
-
-    void writeSuccess(Http2Stream stream) {
+    void writeGrpcSuccess(Http2Stream stream) {
         if (!stream.isHeadersSent()) {
-            writeMessage(stream, Unpooled.EMPTY_BUFFER);
+            writeGrpcMessage(stream, Unpooled.EMPTY_BUFFER);
         }
-        writeEnd(stream, GrpcHeaders.SUCCESS);
+        writeLastHeaders(stream, GrpcHeaders.SUCCESS);
     }
 
-    void writeFailure(Http2Stream stream, Failure failure) {
-        Http2Headers trailers = grpcHeaders.createFailure(failure, stream.isHeadersSent());
-        if (failure.message().length() + failure.fallback().length() > MAX_BATCHED_TEXT_LENGTH
-                || !tryBatchReply(stream, Unpooled.EMPTY_BUFFER, trailers)) {
-            writeEnd(stream, trailers);
-        }
-    }
-
-    /** Takes ownership of {@code message} if it returns true. */
-    private boolean tryBatchReply(Http2Stream stream, ByteBuf message, Http2Headers trailers) {
-        if (isReceiving(stream) || !replyBatch.accepts(stream, message.readableBytes())) {
-            return false;
-        }
-        try {
-            replyBatch.addReply(stream, message, trailers);
-        } catch (Http2Exception e) {
-            onError(getContext(), true, e);
-        }
-        scheduleFlush();
-        return true;
-    }
-
-    private boolean isReceiving(Http2Stream stream) {
-        return stream.state() == Http2Stream.State.OPEN && !Objects.equals(stream, endingStream);
-    }
-
-    private void writeEnd(Http2Stream stream, Http2Headers trailers) {
+    private void writeLastHeaders(Http2Stream stream, Http2Headers headers) {
         ChannelHandlerContext context = getContext();
-        boolean receiving = isReceiving(stream);
-        var written = encoder().writeHeaders(context, stream.id(), trailers, 0, true, context.newPromise());
-        if (receiving) {
+        finishReply(stream, encoder().writeHeaders(context, stream.id(), headers, 0, true, context.newPromise()));
+    }
+
+    private void finishReply(Http2Stream stream, ChannelFuture written) {
+        if (isReceiving(stream)) {
             // Tells a client that is still sending to stop.
             written.addListener(done -> resetStream(stream, Http2Error.NO_ERROR));
         }
         scheduleFlush();
+    }
+
+    private boolean isReceiving(Http2Stream stream) {
+        return (stream.state() == Http2Stream.State.OPEN || stream.state() == Http2Stream.State.HALF_CLOSED_LOCAL)
+                && !Objects.equals(stream, endingStream);
     }
 
     void abortStream(Http2Stream stream) {
@@ -277,10 +244,10 @@ final class GrpcConnection extends Http2ConnectionHandler {
     }
 
     private void checkTimeouts(long nowNanos) {
-        List<GrpcStream> calls = new ArrayList<>();
+        List<StreamCall> calls = new ArrayList<>();
         try {
             connection().forEachActiveStream(stream -> {
-                GrpcStream call = stream.getProperty(callKey);
+                StreamCall call = stream.getProperty(callKey);
                 if (call != null) {
                     calls.add(call);
                 }
@@ -289,7 +256,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
         } catch (Http2Exception e) {
             throw new AssertionError("the visitor throws nothing", e);
         }
-        calls.forEach(call -> call.checkStreamTimeout(nowNanos));
+        calls.forEach(call -> call.checkTimeout(nowNanos));
         if (!calls.isEmpty() || active) {
             lastActiveNanos = nowNanos;
             active = false;
@@ -312,7 +279,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
             Http2Stream stream = connection().stream(streamId);
             endingStream = endOfStream ? stream : null;
             if (stream.getProperty(callKey) == null && !stream.isHeadersSent()) {
-                startCall(stream, headers);
+                router.startCall(stream, headers);
             }
             if (endOfStream) {
                 onDataRead(context, streamId, Unpooled.EMPTY_BUFFER, 0, true);
@@ -325,7 +292,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
             int byteCount = data.readableBytes() + padding;
             Http2Stream stream = connection().stream(streamId);
             endingStream = endOfStream ? stream : null;
-            GrpcStream call = stream.getProperty(callKey);
+            StreamCall call = stream.getProperty(callKey);
             if (call != null) {
                 call.readData(data, endOfStream);
             }
@@ -341,26 +308,26 @@ final class GrpcConnection extends Http2ConnectionHandler {
         @Override
         public void onStreamClosed(Http2Stream stream) {
             state.openStreamCount--;
-            GrpcStream call = stream.removeProperty(callKey);
+            StreamCall call = stream.removeProperty(callKey);
             if (call != null) {
-                call.closeStream();
+                call.close();
             }
         }
     }
 
-    private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<GrpcConnection, Builder> {
+    private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2ServerConnection, Builder> {
         private final FrontendState state;
-        private final GrpcHeaders grpcHeaders;
+        private final HttpHandler endpoints;
         private final Channel channel;
 
-        Builder(FrontendState state, GrpcHeaders grpcHeaders, Channel channel) {
+        Builder(FrontendState state, HttpHandler endpoints, Channel channel) {
             this.state = state;
-            this.grpcHeaders = grpcHeaders;
+            this.endpoints = endpoints;
             this.channel = channel;
         }
 
         @Override
-        protected GrpcConnection build() {
+        protected Http2ServerConnection build() {
             Http2Connection connection = new DefaultHttp2Connection(true);
             connection
                     .remote()
@@ -384,9 +351,9 @@ final class GrpcConnection extends Http2ConnectionHandler {
         }
 
         @Override
-        protected GrpcConnection build(
+        protected Http2ServerConnection build(
                 Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-            return new GrpcConnection(this, decoder, encoder, settings);
+            return new Http2ServerConnection(this, decoder, encoder, settings);
         }
     }
 }

@@ -1,0 +1,42 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the {@link BufferBudget} that one stream for health or metadata holds. */
+final class MetadataReservation {
+    /** Up to this size a call needs no reservation, so that health checks pass under any load. */
+    private static final int UNRESERVED_BYTES = 256;
+
+    private final ClientConnection connection;
+    private final FrontendState state;
+    private int heldBytes;
+    private int reservedBytes;
+
+    MetadataReservation(ClientConnection connection) {
+        this.connection = connection;
+        state = connection.state;
+    }
+
+    /** Returns the refusal if {@code byteCount} more bytes do not fit. */
+    @Nullable
+    Failure addBytes(int byteCount) {
+        heldBytes += byteCount;
+        if (heldBytes > UNRESERVED_BYTES) {
+            release();
+            if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES
+                    || !state.budget.tryReserve(state.metadataUsage, connection.usage, heldBytes)) {
+                return state.createFailure(
+                        Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached");
+            }
+            reservedBytes = heldBytes;
+        }
+        return null;
+    }
+
+    void release() {
+        state.budget.release(state.metadataUsage, connection.usage, reservedBytes);
+        reservedBytes = 0;
+    }
+}

@@ -1,0 +1,132 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.gateway.frontend.codec.Compression;
+import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the call that the headers of a new HTTP/2 stream ask for: REST below {@code /v2}, and otherwise gRPC. */
+final class StreamRouter {
+    static final String SERVICE_PATH = "/inference.GRPCInferenceService/";
+    private static final AsciiString INFER_PATH = AsciiString.cached(SERVICE_PATH + "ModelInfer");
+    private static final AsciiString REST_PREFIX = AsciiString.cached("/v2");
+    private static final List<HttpMethod> REST_METHODS = List.of(HttpMethod.POST, HttpMethod.GET, HttpMethod.HEAD);
+    /** Bounds the model name that a stream holds before it has a reservation. */
+    private static final int MAX_REST_PATH_LENGTH = 512;
+
+    /** Beyond this many streams on all connections, each connection still gets {@link #GUARANTEED_STREAMS}. */
+    private static final int MAX_STREAMS = 32768;
+
+    private static final int GUARANTEED_STREAMS = 16;
+
+    private final Http2ServerConnection connection;
+    private final FrontendState state;
+    private final RestApi restApi;
+
+    StreamRouter(Http2ServerConnection connection, RestApi restApi) {
+        this.connection = connection;
+        this.restApi = restApi;
+        state = connection.getClient().state;
+    }
+
+    void startCall(Http2Stream stream, Http2Headers headers) {
+        AsciiString path = AsciiString.of(Objects.requireNonNullElse(headers.path(), AsciiString.EMPTY_STRING));
+        boolean rest = path.startsWith(REST_PREFIX);
+        CharSequence contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
+        if (!rest && (contentType == null || !AsciiString.of(contentType).startsWith(GrpcHeaders.CONTENT_TYPE))) {
+            writeHeadersOnly(
+                    stream,
+                    ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText()));
+            return;
+        }
+        if (state.openStreamCount > MAX_STREAMS && connection.connection().numActiveStreams() > GUARANTEED_STREAMS) {
+            state.bufferRefusalCount++;
+            connection.getClient().recordLowPriorityRead(true);
+            writeFailure(
+                    stream,
+                    rest,
+                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + MAX_STREAMS + " open streams"));
+            return;
+        }
+        try {
+            CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
+            if (rest) {
+                startRestCall(stream, path, headers, authorization);
+            } else {
+                startGrpcCall(stream, path, headers, authorization);
+            }
+        } catch (InvalidInputException e) {
+            writeFailure(stream, rest, state.recordInvalidRequest(e));
+        }
+    }
+
+    private void startGrpcCall(
+            Http2Stream stream, AsciiString path, Http2Headers headers, @Nullable CharSequence authorization) {
+        Compression encoding = Compression.parseName(headers.get(GrpcHeaders.ENCODING));
+        if (INFER_PATH.equals(path)) {
+            long timeoutNanos = GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT));
+            connection.setCall(stream, new GrpcCall(connection, stream, authorization, timeoutNanos, encoding));
+            return;
+        }
+        GrpcMetadataCall.Method method = GrpcMetadataCall.Method.findByPath(path.toString());
+        if (method == null) {
+            writeHeadersOnly(stream, GrpcHeaders.createUnimplemented(path.toString()));
+        } else {
+            connection.setCall(stream, new GrpcMetadataCall(connection, stream, method, authorization, encoding));
+        }
+    }
+
+    private void startRestCall(
+            Http2Stream stream, AsciiString path, Http2Headers headers, @Nullable CharSequence authorization) {
+        if (path.length() > MAX_REST_PATH_LENGTH) {
+            throw new InvalidInputException(
+                    "the path has " + path.length() + " characters; the limit is " + MAX_REST_PATH_LENGTH);
+        }
+        HttpMethod method = parseMethod(headers.method());
+        JsonCodec codec = restApi.createCodec(method, path.toString(), headers.get(RestApi.JSON_LENGTH_NAME));
+        if (codec == null) {
+            var call = new Http2RestMetadataCall(connection, stream, method.equals(HttpMethod.HEAD));
+            connection.setCall(stream, call);
+            restApi.answerRequest(method, path.toString(), authorization, call::writeReply);
+            return;
+        }
+        Compression compression = Compression.parseName(headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        long bodyBytes = headers.getLong(HttpHeaderNames.CONTENT_LENGTH, RequestBody.UNKNOWN_LENGTH);
+        var call = new Http2RestCall(connection, stream, codec, authorization);
+        connection.setCall(stream, call);
+        call.startBody(bodyBytes < 0 ? RequestBody.UNKNOWN_LENGTH : bodyBytes, compression);
+    }
+
+    private static HttpMethod parseMethod(@Nullable CharSequence name) {
+        for (HttpMethod method : REST_METHODS) {
+            if (method.asciiName().contentEquals(name)) {
+                return method;
+            }
+        }
+        throw new InvalidInputException("the method is not one of " + REST_METHODS);
+    }
+
+    private void writeFailure(Http2Stream stream, boolean rest, Failure failure) {
+        if (rest) {
+            connection.writeRestFailure(stream, failure);
+        } else {
+            connection.writeGrpcFailure(stream, failure);
+        }
+    }
+
+    private void writeHeadersOnly(Http2Stream stream, Http2Headers headers) {
+        connection.writeReply(stream, headers, Unpooled.EMPTY_BUFFER, null);
+    }
+}
