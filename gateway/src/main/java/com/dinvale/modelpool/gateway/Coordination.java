@@ -14,6 +14,11 @@ public interface Coordination {
     /** Whether the approval lease is valid at this instant. */
     boolean hasLease();
 
+    /** Whether this gateway hears no other node, or has just resumed from a pause. */
+    default boolean isImpaired() {
+        return false;
+    }
+
     /** Takes one token of the model's pool-wide quota. Calls back once: during this call, or after borrowing. */
     void acquireToken(ModelPolicy model, TokenCallback callback);
 

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.simulator.World.MILLISECOND;
 import static com.dinvale.modelpool.simulator.World.SECOND;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.residency.WorkerCore;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One run, which its seed determines completely: the pool's size, the network, the traffic, the changes and the faults. */
 public final class Simulation {
     private static final List<Integer> GATEWAY_COUNTS = List.of(1, 2, 3, 3, 3, 4, 4, 5);
+    private static final int LARGE_GATEWAY_COUNT = 9;
     private static final int WORKER_COUNT = 5;
 
     /** {@code violation} is null if every promise held. */
@@ -66,13 +68,21 @@ public final class Simulation {
 
     private void runPhases() {
         // A run with workers costs several times as much, and the lease and the quotas do not depend on them.
-        world.addNodes(world.selectRandom(GATEWAY_COUNTS), world.drawChance(0.125) ? WORKER_COUNT : 0);
+        int workerCount = world.drawChance(0.125) ? WORKER_COUNT : 0;
+        boolean hasBusyModel = workerCount == 0 && world.drawChance(0.125);
+        world.addNodes(
+                hasBusyModel && world.drawChance(0.25) ? LARGE_GATEWAY_COUNT : world.selectRandom(GATEWAY_COUNTS),
+                workerCount);
         world.maxDrift = world.drawChance(0.5) ? LeaseTiming.MAX_CLOCK_DRIFT : 0;
         world.network.delayNanos = world.selectRandom(
                 List.of(100_000L, 1_500_000L, world.workers.isEmpty() ? 20 * MILLISECOND : MILLISECOND));
         world.controllers.forEach(Node::startProcess);
         world.log.startElections();
-        operator.applyPool(operator.createPool());
+        List<ModelPolicy> pool = new ArrayList<>(operator.createPool());
+        if (hasBusyModel) {
+            pool.add(startBusyModel());
+        }
+        operator.applyPool(pool);
         world.nodes.forEach(node -> world.time.schedule(
                 world.random.nextLong(
                         node instanceof GatewayNode && world.drawChance(0.2) ? 10 * SECOND : 300 * MILLISECOND),
@@ -95,6 +105,21 @@ public final class Simulation {
             world.time.advanceBy(7 * SECOND);
             checkLightTraffic();
         }
+    }
+
+    /** Steady traffic around a large quota, under which gateways keep parts of their shares and prefetch tokens. */
+    private ModelPolicy startBusyModel() {
+        String model = "busy";
+        int gatewayCount = world.gateways.size();
+        world.time.scheduleRepeating(3 * SECOND, () -> {
+            for (GatewayNode gateway : world.gateways) {
+                int requestCount = world.selectRandom(List.of(0, 100, 250, 400, 700));
+                for (int index = 0; index < requestCount; index++) {
+                    world.time.schedule(world.random.nextLong(3 * SECOND), () -> gateway.sendRequest(model));
+                }
+            }
+        });
+        return operator.createModel(model, 80 * gatewayCount, 20 * gatewayCount).build();
     }
 
     private void sendTraffic() {

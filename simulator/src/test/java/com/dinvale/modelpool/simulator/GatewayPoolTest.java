@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.simulator.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,25 @@ class GatewayPoolTest {
 
         assertThat(listRegisteredIds()).hasSize(3);
         assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1.0 / 3);
+    }
+
+    @Test
+    void gatewayIsImpairedWhileIsolatedAndJustAfterAPause() {
+        startPool(3);
+        GatewayNode gateway = world.gateways.getFirst();
+        GatewayCoordinator coordinator = Objects.requireNonNull(gateway.getCoordinator());
+        world.controllers.forEach(Node::killProcess);
+        gateway.setPaused(true);
+        world.time.advanceBy(2 * SECOND);
+        gateway.setPaused(false);
+        world.time.advanceBy(500 * MILLISECOND);
+        assertThat(coordinator.isImpaired()).isTrue();
+        world.time.advanceBy(SECOND);
+        assertThat(coordinator.isImpaired()).isFalse();
+
+        world.gateways.forEach(peer -> world.network.changeBlock(peer, gateway, 1));
+        world.time.advanceBy(600 * MILLISECOND);
+        assertThat(coordinator.isImpaired()).isTrue();
     }
 
     @Test

@@ -16,6 +16,13 @@ public final class GatewayCoordinator {
     private static final long TICK_NANOS = 100_000_000;
     private static final int RENEWAL_TICKS = 3;
     private static final long SILENCE_NANOS = 1_000_000_000;
+
+    /** Longer than the interval of the leader's renewals. */
+    private static final long ISOLATION_NANOS = 500_000_000;
+
+    /** The time in which the requests that queued up during a pause are read. */
+    private static final long BACKLOG_NANOS = 1_000_000_000;
+
     private static final long PEER_RETENTION_NANOS = 10_000_000_000L;
     private static final long POLICY_REQUEST_INTERVAL_NANOS = 250_000_000;
     private static final long DIRECTORY_REQUEST_INTERVAL_NANOS = 500_000_000;
@@ -48,6 +55,9 @@ public final class GatewayCoordinator {
     private long fencedRevision;
     private long sequence;
     private int tickCount;
+    private long lastTickNanos;
+    private long resumedNanos;
+    private long lastHeardNanos;
     private int relayRequestCount;
     private long nextPolicyRequestNanos;
     private long nextDirectoryRequestNanos;
@@ -63,6 +73,7 @@ public final class GatewayCoordinator {
         clock = new ProcessClock(scheduler);
         lease = new ApprovalLease(self, peers);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
+        lastTickNanos = clock.getNanos();
         ticker = clock.scheduleRepeating(TICK_NANOS, this::onTick);
     }
 
@@ -78,6 +89,14 @@ public final class GatewayCoordinator {
     public boolean hasLease() {
         long nowNanos = clock.getNanos();
         return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
+    }
+
+    /** Whether this gateway hears neither the leader nor a peer, or has just resumed from a pause of a second or more. */
+    public boolean isImpaired() {
+        long nowNanos = clock.getNanos();
+        return nowNanos - lastHeardNanos > ISOLATION_NANOS
+                || nowNanos - lastTickNanos > SILENCE_NANOS
+                || nowNanos - resumedNanos < BACKLOG_NANOS;
     }
 
     /** Returns how many policies came from another gateway instead of the leader. */
@@ -111,7 +130,7 @@ public final class GatewayCoordinator {
     }
 
     public void onLeaderMessage(ControllerMessage message) {
-        quotas.expireShares();
+        lastHeardNanos = quotas.expireShares();
         switch (message.getBodyCase()) {
             case POLICY_UPDATE -> applyPolicy(message.getPolicyUpdate());
             case WORKER_DIRECTORY -> applyDirectory(message.getWorkerDirectory());
@@ -139,8 +158,8 @@ public final class GatewayCoordinator {
                         && !clusterId.equals(message.getClusterId()))) {
             return;
         }
-        quotas.expireShares();
-        long nowNanos = clock.getNanos();
+        long nowNanos = quotas.expireShares();
+        lastHeardNanos = nowNanos;
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
         boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();
@@ -216,6 +235,8 @@ public final class GatewayCoordinator {
 
     private void onTick() {
         long nowNanos = clock.getNanos();
+        resumedNanos = nowNanos - lastTickNanos > SILENCE_NANOS ? nowNanos : resumedNanos;
+        lastTickNanos = nowNanos;
         quotas.onTick();
         lease.renewByMajority(nowNanos);
         peers.values()

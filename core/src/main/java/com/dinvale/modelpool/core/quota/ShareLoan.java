@@ -127,8 +127,12 @@ final class ShareLoan {
                 yield canWait() ? 0 : demand.getPeak(nowNanos);
             }
             case QUOTA_PRESSURE_DEPLETED -> {
-                boolean filling = !hasCostlyTokens() && bucket.getTokens(nowNanos) > bucket.getCapacity() / 2;
-                yield canWait() && (Math.min(minimum, getShareCapacity()) < MIN_KEPT_CAPACITY || filling) ? 0 : minimum;
+                boolean mayOverflow = !hasCostlyTokens()
+                        && (bucket.getTokens(nowNanos) > bucket.getCapacity() / 2
+                                || minimum < demand.getPeak(nowNanos) / 2);
+                yield canWait() && (Math.min(minimum, getShareCapacity()) < MIN_KEPT_CAPACITY || mayOverflow)
+                        ? 0
+                        : minimum;
             }
             default -> demand.getCapacityWithHeadroom(nowNanos);
         };

@@ -324,6 +324,9 @@ final class ModelRoute<P> {
     }
 
     Failure createQuotaRefusal(long retryAfterNanos) {
+        if (shouldFailOver()) {
+            return createFailover();
+        }
         if (quotaMessage.isEmpty()) {
             quotaMessage = formatMessage(
                     Reason.QUOTA_EXCEEDED,
@@ -337,17 +340,25 @@ final class ModelRoute<P> {
                 Reason.QUOTA_EXCEEDED, quotaMessage, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }
 
-    /** A critical request cannot wait for this gateway's links, so it gets a reason on which clients fail over. */
+    /** A critical request cannot wait for this gateway to recover, so it is refused in a way that clients fail over on. */
+    private boolean shouldFailOver() {
+        return isCritical() && context.host.isImpaired();
+    }
+
+    private Failure createFailover() {
+        return new Failure(
+                Reason.POLICY_STALE,
+                formatMessage(
+                        Reason.POLICY_STALE,
+                        "cannot be served by gateway '" + context.options.gatewayId()
+                                + "', which is cut off or recovering; try another"),
+                policy.getFallback(),
+                drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
+    }
+
     Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
-        if (isCritical() && context.host.isMissingWorkers()) {
-            return new Failure(
-                    Reason.POLICY_STALE,
-                    formatMessage(
-                            Reason.POLICY_STALE,
-                            "has no capacity at gateway '" + context.options.gatewayId()
-                                    + "', which lacks links to its workers; try another"),
-                    policy.getFallback(),
-                    drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
+        if (shouldFailOver()) {
+            return createFailover();
         }
         return new Failure(
                 reason, formatMessage(reason, detail), policy.getFallback(), drawPushbackMillis(retryAfterNanos));

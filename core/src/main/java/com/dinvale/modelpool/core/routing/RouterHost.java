@@ -8,8 +8,8 @@ public interface RouterHost<P> {
     /** Whether the approval lease is valid at this instant. */
     boolean hasLease();
 
-    /** Whether this gateway lacks links to many workers, so that another one may have the capacity that it lacks. */
-    default boolean isMissingWorkers() {
+    /** Whether this gateway is cut off, or is recovering from that or from a pause, so that another may serve better. */
+    default boolean isImpaired() {
         return false;
     }
 

@@ -58,9 +58,9 @@ class AdmissionTest {
     }
 
     @Test
-    void gatewayWithoutItsWorkersSendsCriticalRequestsToAnother() {
+    void impairedGatewaySendsCriticalRequestsToAnother() {
         pool.addModel("model", Priority.CRITICAL, 180);
-        gateway.missingWorkers = true;
+        gateway.impaired = true;
 
         Request refused = pool.sendRequest(0, "model");
         addReplicas(1, 20);
@@ -71,7 +71,7 @@ class AdmissionTest {
 
         assertThat(List.of(refused, served, overQuota))
                 .extracting(Request::getStatus)
-                .containsExactly("POLICY_STALE", "OK", "QUOTA_EXCEEDED");
+                .containsExactly("POLICY_STALE", "OK", "POLICY_STALE");
         assertThat(requireNonNull(refused.failure).fallback()).isEqualTo("manual-review");
     }
 

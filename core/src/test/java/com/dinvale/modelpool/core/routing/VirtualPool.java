@@ -182,7 +182,7 @@ final class VirtualPool {
         final Router<Request> router;
         final List<DemandReport> reports = new ArrayList<>();
         boolean leased = true;
-        boolean missingWorkers;
+        boolean impaired;
         boolean tokenAvailable = true;
 
         Gateway(RoutingOptions options) {
@@ -202,8 +202,8 @@ final class VirtualPool {
         }
 
         @Override
-        public boolean isMissingWorkers() {
-            return missingWorkers;
+        public boolean isImpaired() {
+            return impaired;
         }
 
         @Override

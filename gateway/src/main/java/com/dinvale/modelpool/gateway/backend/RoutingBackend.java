@@ -127,8 +127,8 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         }
 
         @Override
-        public boolean isMissingWorkers() {
-            return links.isMissingWorkers();
+        public boolean isImpaired() {
+            return coordination.isImpaired() || links.isMissingWorkers();
         }
 
         @Override

@@ -72,6 +72,11 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     }
 
     @Override
+    public boolean isImpaired() {
+        return coordinator.isImpaired();
+    }
+
+    @Override
     public void acquireToken(ModelPolicy model, TokenCallback callback) {
         coordinator.getQuotas().acquireToken(model.getName(), callback);
     }
