@@ -1,12 +1,16 @@
 package com.dinvale.modelpool.launcher;
 
+import java.io.IOException;
+
+import java.io.BufferedReader;
+
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** The process-group calls that the JDK lacks. */
+/** The calls for process groups and priorities that the JDK lacks. */
 public final class Posix {
     public static final int SIGKILL = 9;
     public static final int SIGTERM = 15;
@@ -28,7 +32,15 @@ public final class Posix {
         return callFunction(KillHolder.KILL, Math.toIntExact(pid), signal) == 0;
     }
 
-    @SuppressWarnings("restricted")
+    /** Whether a child of this process may give itself a negative nice value. */
+static boolean canRaisePriority() {
+ try {
+  Process probe = new ProcessBuilder("nice", "-n", "-39", "nice").redirectError(ProcessBuilder.Redirect.DISCARD).start();
+  try (BufferedReader output = probe.inputReader()) { return "-20".equals(output.readLine()); }
+ } catch (IOException e) { return false; }
+}
+
+@SuppressWarnings("restricted")
     private static MethodHandle findFunction(String name) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(

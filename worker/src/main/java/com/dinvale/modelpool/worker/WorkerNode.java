@@ -85,7 +85,8 @@ public final class WorkerNode implements RunningNode {
         CpuIsolation isolation = new CpuIsolation(
                 settings.isolation(), settings.slotCount(), node.id().hashCode());
 
-        artifacts = new WorkerArtifacts(
+        isolation.registerJvmThreads();
+artifacts = new WorkerArtifacts(
                 node,
                 settings.transfer(),
                 loop,
@@ -112,7 +113,7 @@ public final class WorkerNode implements RunningNode {
                 node.id(), spec, loop, new ProcessHost(loop, artifacts, processes), GatewaySession.PAYLOADS, session);
         metrics = new WorkerMetrics(loop, spec, core);
         leader = new LeaderLink(transport, settings.controllers(), session);
-        isolation.registerWorkerThreads();
+        isolation.registerLoopThread();
         LOG.info(
                 "worker has {} slots and {} bytes for up to {} models, and listens on {}",
                 spec.getSlotCount(),

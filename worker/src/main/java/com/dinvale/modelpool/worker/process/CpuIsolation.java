@@ -24,23 +24,12 @@ import org.slf4j.LoggerFactory;
  *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
- *       slot cannot starve it. The event loop and the ready critical models also rank above the session's other
- *       processes, if the worker may raise priorities.
+ *       slot cannot starve it. See {@link CpuRank}.
  *   <li>Session weight, if the worker has one CPU per slot, leads its session and may raise priorities: while it has
  *       an exclusive slot, its session ranks above other sessions and kernel threads.
  * </ul>
  */
 public final class CpuIsolation {
-    private static final int FOREGROUND_NICE = -10;
-
-    /** Shorter than the kernel's default, so that the thread preempts when it wakes, also without privileges. */
-    private static final long FOREGROUND_SLICE_NANOS = 500_000;
-
-    private static final int BACKGROUND_NICE = 10;
-
-    /** Longer than the kernel's default of at most 3 ms, so that a thread of normal priority preempts when it wakes. */
-    private static final long BACKGROUND_SLICE_NANOS = 4_000_000;
-
     private static final String COMPILER_THREAD_NAME = " Compiler";
     private static final Logger LOG = LoggerFactory.getLogger(CpuIsolation.class);
 
@@ -90,18 +79,19 @@ public final class CpuIsolation {
         }
     }
 
-    /**
-     * Raises the calling thread, which is the event loop, and the collector, for which it waits. The worker's own JIT
-     * compiler threads become loaders, because one compilation can take 100 ms.
+    /** Makes the calling thread the event loop. */
+public void registerLoopThread() { setRank(0, CpuRank.CRITICAL); }
+
+/**
+     * Ranks the threads that exist, which may have started at a low priority. The JIT compilers become loaders, because
+     * one compilation can take 100 ms. The collector ranks with the event loop, which waits for it.
      */
-    public void registerWorkerThreads() {
-        setPriority(0, true);
+    public void registerJvmThreads() {
         visitThreads(ProcessHandle.current().pid(), threadId -> {
             String name = readThreadName(threadId);
             if (name.contains(COMPILER_THREAD_NAME)) {
                 addLoaderThread(threadId);
-            } else if (name.equals("VM Thread")) {
-                setPriority(threadId, true);
+            } else { setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
             }
         });
     }
@@ -117,7 +107,7 @@ public final class CpuIsolation {
 
     private void addLoaderThread(int threadId) {
         loaderThreadIds.add(threadId);
-        setPriority(threadId, false);
+        setRank(threadId, CpuRank.LOADER);
         bindThread(threadId, loaderSlots);
     }
 
@@ -133,11 +123,11 @@ public final class CpuIsolation {
     }
 
     /** Returns false if the process keeps a lower priority than it should have. */
-    boolean setProcessPriority(long pid, boolean critical) {
-        boolean applied = setPriority((int) pid, critical);
+    boolean setProcessRank(long pid, CpuRank rank) {
+        boolean applied = setRank((int) pid, rank);
         visitThreads(pid, threadId -> {
-            if (!critical || !readThreadName(threadId).contains(COMPILER_THREAD_NAME)) {
-                setPriority(threadId, critical);
+            if (rank != CpuRank.CRITICAL || !readThreadName(threadId).contains(COMPILER_THREAD_NAME)) {
+                setRank(threadId, rank);
             }
         });
         return applied;
@@ -157,16 +147,9 @@ public final class CpuIsolation {
         }
     }
 
-    private boolean setPriority(int threadId, boolean critical) {
-        if (mode == Mode.NONE) {
-            return true;
-        }
-        if (critical) {
-            return Linux.setScheduling(threadId, false, FOREGROUND_NICE, FOREGROUND_SLICE_NANOS)
-                    || Linux.setScheduling(threadId, false, 0, FOREGROUND_SLICE_NANOS);
-        }
-        return Linux.setScheduling(threadId, mode == Mode.IDLE, BACKGROUND_NICE, BACKGROUND_SLICE_NANOS);
-    }
+private boolean setRank(int threadId, CpuRank rank) {
+ return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, mode == Mode.IDLE);
+}
 
     /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */
     private void bindThread(int threadId, BitSet slots) {

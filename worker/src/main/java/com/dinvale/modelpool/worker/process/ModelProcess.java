@@ -100,7 +100,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
                         .createBuilder(ModelRuntime.parseName(runtimeName), memoryBytes, launchId)
                         .start();
                 if (!critical) {
-                    owner.isolation.setProcessPriority(child.pid(), false);
+                    owner.isolation.setProcessRank(child.pid(), CpuRank.LOADER);
                 }
                 owner.loop.execute(() -> onSpawned(child));
             } catch (IOException | InvalidInputException | OutOfMemoryError e) {
@@ -192,14 +192,14 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         }
     }
 
-    /** A critical model's process starts and loads at the normal priority, and is raised once it is ready. */
+    /** Gives the process the rank at which it serves, which is higher than the one at which it loads. */
     private void updatePriority() {
         Process child = process;
         String name = model.getName();
         boolean critical = model.getPriority() == Priority.CRITICAL;
         if (child != null) {
             owner.launcher.execute(() -> {
-                if (child.isAlive() && !owner.isolation.setProcessPriority(child.pid(), critical)) {
+                if (child.isAlive() && !owner.isolation.setProcessRank(child.pid(), critical ? CpuRank.CRITICAL : CpuRank.SHARED) && critical) {
                     LOG.warn(
                             "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
                                     + " because the worker lacks CAP_SYS_NICE",
@@ -301,9 +301,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         reportFinding(sample == null ? null : watchdog.checkMemory(sample, 0));
         if (!stopped) {
             ready = true;
-            if (model.getPriority() == Priority.CRITICAL) {
-                updatePriority();
-            }
+            updatePriority();
             owner.updateAffinities();
             watchdog.recordServiceTime(warmUpNanos);
             events.onReady(
