@@ -31,6 +31,8 @@ final class WorkerLinks implements AutoCloseable {
     /** With a tenth of the workers down, a gateway dials about 100 times per second, however many there are. */
     private static final long BACKOFF_NANOS_PER_WORKER = 1_250_000;
 
+private static final long BACKOFF_NANOS_PER_CLOSED_LINK = 25_000_000;
+
     /** A link that was only reset is open again by then. */
     private static final long UNREACHABLE_NANOS = 500_000_000;
 
@@ -107,8 +109,9 @@ final class WorkerLinks implements AutoCloseable {
         }
     }
 
-    private long getMaxBackoffNanos() {
-        return Math.max(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, linksById.size() * BACKOFF_NANOS_PER_WORKER);
+    /** A dial takes the loop about a millisecond, so the more links are closed, the later the first one starts. */
+private long limitBackoff(long backoffNanos) {
+ return Math.clamp(backoffNanos, Math.min((linksById.size() - answeringCount) * BACKOFF_NANOS_PER_CLOSED_LINK, UNREACHABLE_NANOS / 2), Math.max(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, linksById.size() * BACKOFF_NANOS_PER_WORKER));
     }
 
     @Override
@@ -135,7 +138,7 @@ final class WorkerLinks implements AutoCloseable {
             address = worker.getLinkAddress();
             incarnation = worker.getIncarnation();
             dialer = new PersistentLink<>(
-                    transport, PROTOCOL, Address.parseAddress(address), this, WorkerLinks.this::getMaxBackoffNanos);
+                    transport, PROTOCOL, Address.parseAddress(address), this, WorkerLinks.this::limitBackoff);
         }
 
         /** An open link stays: a worker that only the leader has lost still serves, and needs the policy relayed. */

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.transport.link;
 
+import java.util.function.LongUnaryOperator;
+
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
@@ -21,23 +23,24 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
     private final LinkProtocol<C, S> protocol;
     private final Address address;
     private final LinkListener<S, C> listener;
-    private final LongSupplier maxBackoffNanos;
+    private final LongUnaryOperator backoffLimiter;
     private @Nullable Link<C> link;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private boolean closed;
 
     public PersistentLink(
             Transport transport, LinkProtocol<C, S> protocol, Address address, LinkListener<S, C> listener) {
-        this(transport, protocol, address, listener, () -> DEFAULT_MAX_BACKOFF_NANOS);
-    }
+        this(transport, protocol, address, listener, nanos -> Math.min(nanos, DEFAULT_MAX_BACKOFF_NANOS));
+}
+
+/** {@code backoffLimiter} maps the exponential backoff to the one that applies. */
 
     public PersistentLink(
             Transport transport,
             LinkProtocol<C, S> protocol,
             Address address,
             LinkListener<S, C> listener,
-            LongSupplier maxBackoffNanos) {
-        this.maxBackoffNanos = maxBackoffNanos;
+            LongUnaryOperator backoffLimiter) { this.backoffLimiter = backoffLimiter;
         this.transport = transport;
         this.protocol = protocol;
         this.address = address;
@@ -79,12 +82,13 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
 
         @Override
         public void onClosed(String cause) {
+backoffNanos = backoffLimiter.applyAsLong(backoffNanos);
             transport
                     .getLoop()
                     .schedule(
                             ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos),
                             PersistentLink.this::dialPeer);
-            backoffNanos = Math.min(2 * backoffNanos, maxBackoffNanos.getAsLong());
+            backoffNanos *= 2;
             if (link != null) {
                 link = null;
                 listener.onClosed(cause);
