@@ -10,8 +10,9 @@ import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 
 /**
- * Turns each worker's planned changes into one assignment. Changes to reserves leave at once. The others are spread over
- * a few rounds: an assignment takes a worker some milliseconds, and if all are busy together, no hedge finds a free one.
+ * Turns each worker's planned changes into one assignment. Changes to exclusive slots and to which replicas are pinned
+ * leave at once. The others are spread over a few rounds: an assignment takes a worker some milliseconds, and if all are
+ * busy together, no hedge finds a free one.
  */
 final class AssignmentQueue {
     /** Loads for every worker leave within this many rounds. */
@@ -20,14 +21,17 @@ final class AssignmentQueue {
     /** Per round. Workers that share a machine start their loads in turn, so that requests still get its CPUs. */
     private static final int LOADS_PER_MACHINE = 3;
 
-    /** A change between elastic and standby alters nothing on the worker, which only keeps it for the next leader. */
+    private static final int SHARE_ROUND_COUNT = 64;
+
+/** A change between elastic and standby alters nothing on the worker, which only keeps it for the next leader. */
     private static final int CLASS_ROUND_COUNT = 128;
 
     private final long term;
     private final BiConsumer<String, Assignment> output;
     private final SequencedSet<WorkerState> urgentWorkers = new LinkedHashSet<>();
     private final SequencedSet<WorkerState> loadingWorkers = new LinkedHashSet<>();
-    private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
+    private final SequencedSet<WorkerState> shareWorkers = new LinkedHashSet<>();
+private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
     private long lastSequence;
 
     AssignmentQueue(long term, BiConsumer<String, Assignment> output) {
@@ -45,7 +49,9 @@ final class AssignmentQueue {
         changedWorkers.add(worker);
         // The first replica of a model has requests waiting for it.
         boolean awaited = !replica.isReady() && replica.model.replicas.size() == 1;
-        if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED || awaited) {
+        if (replica.isPinned() && replica.sentClass == ReplicaClass.PINNED && !replica.exclusive && !replica.model.isCritical()) {
+ shareWorkers.add(worker);
+} else if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED || awaited) {
             urgentWorkers.add(worker);
         } else if (!replica.isReady()) {
             loadingWorkers.add(worker);
@@ -66,7 +72,8 @@ final class AssignmentQueue {
 
     void flushRound(int workerCount) {
         flushUrgent();
-        flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
+        flushFirst(shareWorkers, Math.max(2, workerCount / SHARE_ROUND_COUNT));
+flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
         if (loadingWorkers.isEmpty()) {
             flushFirst(changedWorkers, Math.max(2, workerCount / CLASS_ROUND_COUNT));
         }
@@ -110,6 +117,7 @@ final class AssignmentQueue {
         worker.changedReplicas.clear();
         urgentWorkers.remove(worker);
         loadingWorkers.remove(worker);
+shareWorkers.remove(worker);
         changedWorkers.remove(worker);
     }
 }

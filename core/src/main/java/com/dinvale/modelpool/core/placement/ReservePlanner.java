@@ -199,16 +199,21 @@ final class ReservePlanner {
                         && worker.replicas.stream().noneMatch(replica -> replica.model == model && replica.isPinned()));
     }
 
-    /** Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. */
+    /**
+ * Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. A share grows by at
+ * least a replica's even part, so that the loss of a few workers does not change every other one.
+ */
     private void addSlots(ModelState model, List<Replica> pinned, double slots) {
         double missingSlots = slots;
+double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
         List<Replica> growing = new ArrayList<>();
         pinned.stream().filter(replica -> replica.worker.isAssignable()).forEach(growing::add);
         growing.sort(Comparator.comparingDouble(replica -> replica.reservedSlots));
         while (missingSlots > TOLERANCE && !growing.isEmpty()) {
-            double step = model.isCritical() ? 1 : missingSlots / growing.size();
+            double evenStep = Math.max(missingSlots / growing.size(), evenSlots);
             for (var iterator = growing.iterator(); iterator.hasNext() && missingSlots > TOLERANCE; ) {
                 Replica replica = iterator.next();
+                double step = model.isCritical() ? 1 : Math.min(evenStep, missingSlots);
                 double added = Placer.limitReserve(replica.worker, model, step);
                 if (added < step - TOLERANCE / 1000 || takesLastSlotOfPinned(replica)) {
                     iterator.remove();
