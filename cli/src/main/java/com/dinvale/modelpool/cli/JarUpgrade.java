@@ -26,14 +26,17 @@ public final class JarUpgrade {
         Path source = Path.of(arguments[0]);
         try (FileSystem target = FileSystems.newFileSystem(Files.copy(source, Path.of(arguments[1])));
                 Stream<Path> entries = Files.walk(target.getPath("/"));
-                URLClassLoader loader = new URLClassLoader(new URL[] {source.toUri().toURL()})) {
+                URLClassLoader loader =
+                        new URLClassLoader(new URL[] {source.toUri().toURL()})) {
             ClassFile format = ClassFile.of(
                     ClassFile.ConstantPoolSharingOption.NEW_POOL,
                     ClassFile.StackMapsOption.GENERATE_STACK_MAPS,
                     ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.ofResourceParsing(loader)));
             ClassTransform upgrade = ClassTransform.dropping(ClassFileVersion.class::isInstance)
                     .andThen(ClassTransform.transformingMethodBodies(CodeTransform.ACCEPT_ALL));
-            for (Path entry : entries.filter(path -> path.toString().endsWith(".class") && !path.startsWith("/META-INF")).toList()) {
+            for (Path entry : entries.filter(
+                            path -> path.toString().endsWith(".class") && !path.startsWith("/META-INF"))
+                    .toList()) {
                 Files.write(entry, format.transformClass(format.parse(entry), upgrade));
             }
         }

@@ -14,7 +14,11 @@ import picocli.CommandLine;
 class JarUpgradeTest {
     @Test
     void writesVerifiableClassesOfTheCurrentVersion(@TempDir Path directory) throws Exception {
-        Path source = Path.of(CommandLine.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path source = Path.of(CommandLine.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toURI());
         Path target = directory.resolve("upgraded.jar");
 
         JarUpgrade.main(new String[] {source.toString(), target.toString()});

@@ -143,9 +143,8 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         }
     }
 
-    /** Sends what is due, and returns for how many calls the node has been silent. */
-    int maintainSession(PolicyPublisher publisher) {
-        sendPolicy(publisher);
+    /** Sends a heartbeat if one is due, and returns for how many calls the node has been silent. */
+    int maintainSession() {
         if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
             send(ControllerMessage.getDefaultInstance());
         }

@@ -8,8 +8,10 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +23,21 @@ final class SessionRegistry {
     /** Counted in ticks, so that a pause of this process closes no session. */
     private static final int SILENCE_TIMEOUT_TICKS = 300;
 
+    /** A change takes a worker some milliseconds, and if all are busy together, no hedge finds a free one. */
+    private static final int BATCH_COUNT = 16;
+
+    private static final int MIN_BATCH_SIZE = 24;
+    private static final long BATCH_INTERVAL_NANOS = 20_000_000;
     private static final long DUPLICATE_ID_NANOS = 750_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(SessionRegistry.class);
 
     private final Map<String, NodeConnection> sessions = new LinkedHashMap<>();
+    private final SequencedSet<NodeConnection> outdatedWorkers = new LinkedHashSet<>();
     private final LeaderContext context;
     private final List<LeaderService> services;
     private final PolicyPublisher publisher;
     private int gatewayCount;
+    private boolean batchScheduled;
 
     SessionRegistry(LeaderContext context, List<LeaderService> services, PolicySnapshot policy) {
         this.context = context;
@@ -92,6 +101,7 @@ final class SessionRegistry {
 
     void removeSession(NodeConnection session) {
         if (sessions.remove(session.getHello().getNodeId(), session)) {
+            outdatedWorkers.remove(session);
             gatewayCount -= session.getRole() == NodeRole.GATEWAY ? 1 : 0;
             notifyServices(service -> service.onSessionClosed(session));
         }
@@ -104,16 +114,37 @@ final class SessionRegistry {
     /** Gateways go first, because the acknowledgement waits for them. */
     void publishPolicy(PolicySnapshot policy) {
         publisher.setPolicy(policy);
-        sessions.values().stream()
-                .filter(session -> session.getRole() == NodeRole.GATEWAY)
-                .forEach(session -> session.sendPolicy(publisher));
-        sessions.values().forEach(session -> session.sendPolicy(publisher));
+        for (NodeConnection session : sessions.values()) {
+            if (session.getRole() == NodeRole.GATEWAY) {
+                session.sendPolicy(publisher);
+            } else {
+                outdatedWorkers.add(session);
+            }
+        }
+        if (!batchScheduled) {
+            sendBatch();
+        }
         notifyServices(service -> service.onPolicy(policy));
+    }
+
+    private void sendBatch() {
+        for (int count = Math.max(MIN_BATCH_SIZE, sessions.size() / BATCH_COUNT);
+                count > 0 && !outdatedWorkers.isEmpty();
+                count--) {
+            outdatedWorkers.removeFirst().sendPolicy(publisher);
+        }
+        batchScheduled = !outdatedWorkers.isEmpty();
+        if (batchScheduled) {
+            context.getScheduler().schedule(BATCH_INTERVAL_NANOS, this::sendBatch);
+        }
     }
 
     void onTick() {
         for (NodeConnection session : sessions.values()) {
-            if (session.maintainSession(publisher) > SILENCE_TIMEOUT_TICKS) {
+            if (!outdatedWorkers.contains(session)) {
+                session.sendPolicy(publisher);
+            }
+            if (session.maintainSession() > SILENCE_TIMEOUT_TICKS) {
                 session.close();
             }
         }
@@ -131,6 +162,7 @@ final class SessionRegistry {
     void redirectAll(String leaderAddress) {
         sessions.values().forEach(session -> session.redirectNode(leaderAddress, ""));
         sessions.clear();
+        outdatedWorkers.clear();
         publisher.releaseFrames();
     }
 

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Builds the command line of each node of a cluster, whose files lie under one directory on its host. */
 public final class NodeCommands {
     static final String DATA_DIRECTORY_OPTION = "--data-dir";
-private static final int WORKER_START_NICE = 15;
+    private static final int WORKER_START_NICE = 15;
 
     private final Installation installation;
     private final ClusterSpec spec;
     private final Path directory;
     private final List<NodeLocation> locations;
     private final String storeUrl;
-private final boolean raisesPriority = Posix.canRaisePriority();
+    private final boolean raisesPriority = Posix.canRaisePriority();
     private final List<NodeLocation> controllers;
 
     /** {@code locations} lists the store and every controller, and any other nodes. */
@@ -71,10 +71,12 @@ private final boolean raisesPriority = Posix.canRaisePriority();
             command.addAll(List.of("nsenter", "--net=" + NamespaceNetwork.getNamespaceFile(location.namespace())));
         }
         if (location.role() == NodeRole.WORKER && raisesPriority) {
-// A start takes a second of CPU time from the workers that share the machine. The worker then raises itself.
-command.addAll(List.of("nice", "-n", WORKER_START_NICE));
-}
-String cpuSet = spec.cpuSets().getOrDefault(location.id(), spec.cpuSets().get(role));
+            // A start takes a second of CPU time from the workers that share the machine. The worker then raises
+            // itself.
+            command.addAll(List.of("nice", "-n", WORKER_START_NICE));
+        }
+        String cpuSet =
+                spec.cpuSets().getOrDefault(location.id(), spec.cpuSets().get(role));
         if (cpuSet != null) {
             command.addAll(List.of("taskset", "--cpu-list", cpuSet));
         }

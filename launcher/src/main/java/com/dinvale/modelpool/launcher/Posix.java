@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.launcher;
 
-import java.io.IOException;
-
-import java.io.BufferedReader;
-
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -33,14 +31,20 @@ public final class Posix {
     }
 
     /** Whether a child of this process may give itself a negative nice value. */
-static boolean canRaisePriority() {
- try {
-  Process probe = new ProcessBuilder("nice", "-n", "-39", "nice").redirectError(ProcessBuilder.Redirect.DISCARD).start();
-  try (BufferedReader output = probe.inputReader()) { return "-20".equals(output.readLine()); }
- } catch (IOException e) { return false; }
-}
+    static boolean canRaisePriority() {
+        try {
+            Process probe = new ProcessBuilder("nice", "-n", "-39", "nice")
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            try (BufferedReader output = probe.inputReader()) {
+                return "-20".equals(output.readLine());
+            }
+        } catch (IOException e) {
+            return false;
+        }
+    }
 
-@SuppressWarnings("restricted")
+    @SuppressWarnings("restricted")
     private static MethodHandle findFunction(String name) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(

@@ -86,7 +86,7 @@ public final class WorkerNode implements RunningNode {
                 settings.isolation(), settings.slotCount(), node.id().hashCode());
 
         isolation.registerJvmThreads();
-artifacts = new WorkerArtifacts(
+        artifacts = new WorkerArtifacts(
                 node,
                 settings.transfer(),
                 loop,

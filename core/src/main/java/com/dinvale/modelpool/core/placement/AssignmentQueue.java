@@ -23,7 +23,7 @@ final class AssignmentQueue {
 
     private static final int SHARE_ROUND_COUNT = 64;
 
-/** A change between elastic and standby alters nothing on the worker, which only keeps it for the next leader. */
+    /** A change between elastic and standby alters nothing on the worker, which only keeps it for the next leader. */
     private static final int CLASS_ROUND_COUNT = 128;
 
     private final long term;
@@ -31,7 +31,7 @@ final class AssignmentQueue {
     private final SequencedSet<WorkerState> urgentWorkers = new LinkedHashSet<>();
     private final SequencedSet<WorkerState> loadingWorkers = new LinkedHashSet<>();
     private final SequencedSet<WorkerState> shareWorkers = new LinkedHashSet<>();
-private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
+    private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
     private long lastSequence;
 
     AssignmentQueue(long term, BiConsumer<String, Assignment> output) {
@@ -49,9 +49,12 @@ private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
         changedWorkers.add(worker);
         // The first replica of a model has requests waiting for it.
         boolean awaited = !replica.isReady() && replica.model.replicas.size() == 1;
-        if (replica.isPinned() && replica.sentClass == ReplicaClass.PINNED && !replica.exclusive && !replica.model.isCritical()) {
- shareWorkers.add(worker);
-} else if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED || awaited) {
+        if (replica.isPinned()
+                && replica.sentClass == ReplicaClass.PINNED
+                && !replica.exclusive
+                && !replica.model.isCritical()) {
+            shareWorkers.add(worker);
+        } else if (replica.isPinned() || replica.sentClass == ReplicaClass.PINNED || awaited) {
             urgentWorkers.add(worker);
         } else if (!replica.isReady()) {
             loadingWorkers.add(worker);
@@ -73,7 +76,7 @@ private final SequencedSet<WorkerState> changedWorkers = new LinkedHashSet<>();
     void flushRound(int workerCount) {
         flushUrgent();
         flushFirst(shareWorkers, Math.max(2, workerCount / SHARE_ROUND_COUNT));
-flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
+        flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
         if (loadingWorkers.isEmpty()) {
             flushFirst(changedWorkers, Math.max(2, workerCount / CLASS_ROUND_COUNT));
         }
@@ -117,7 +120,7 @@ flushLoads(Math.max(16, workerCount / LOAD_ROUND_COUNT));
         worker.changedReplicas.clear();
         urgentWorkers.remove(worker);
         loadingWorkers.remove(worker);
-shareWorkers.remove(worker);
+        shareWorkers.remove(worker);
         changedWorkers.remove(worker);
     }
 }

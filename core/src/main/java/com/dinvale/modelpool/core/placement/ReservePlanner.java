@@ -200,12 +200,12 @@ final class ReservePlanner {
     }
 
     /**
- * Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. A share grows by at
- * least a replica's even part, so that the loss of a few workers does not change every other one.
- */
+     * Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. A share grows by at
+     * least a replica's even part, so that the loss of a few workers does not change every other one.
+     */
     private void addSlots(ModelState model, List<Replica> pinned, double slots) {
         double missingSlots = slots;
-double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
+        double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
         List<Replica> growing = new ArrayList<>();
         pinned.stream().filter(replica -> replica.worker.isAssignable()).forEach(growing::add);
         growing.sort(Comparator.comparingDouble(replica -> replica.reservedSlots));

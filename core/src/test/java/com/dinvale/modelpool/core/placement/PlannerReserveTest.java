@@ -41,6 +41,19 @@ class PlannerReserveTest {
     }
 
     @Test
+    void givesALostShareToOneOtherReplica() {
+        startPool(20, pool.createModel("shared", Priority.STANDARD, 256, 20, 5, 20));
+
+        pool.listHolders("shared").getFirst().kill();
+        pool.advanceSeconds(5);
+
+        assertThat(pool.sumReservedSlots("shared")).isEqualTo(5);
+        assertThat(pool.listPinned("shared"))
+                .filteredOn(replica -> replica.getReservedShare() != 0.25)
+                .hasSize(1);
+    }
+
+    @Test
     void pinsFurtherReplicasWhereTheReservedSlotsNeedThem() {
         startPool(6, pool.createModel("wide", Priority.STANDARD, 256, 20, 5, 1));
 

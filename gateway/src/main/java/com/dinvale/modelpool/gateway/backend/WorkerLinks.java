@@ -31,7 +31,7 @@ final class WorkerLinks implements AutoCloseable {
     /** With a tenth of the workers down, a gateway dials about 100 times per second, however many there are. */
     private static final long BACKOFF_NANOS_PER_WORKER = 1_250_000;
 
-private static final long BACKOFF_NANOS_PER_CLOSED_LINK = 25_000_000;
+    private static final long BACKOFF_NANOS_PER_CLOSED_LINK = 25_000_000;
 
     /** A link that was only reset is open again by then. */
     private static final long UNREACHABLE_NANOS = 500_000_000;
@@ -110,8 +110,11 @@ private static final long BACKOFF_NANOS_PER_CLOSED_LINK = 25_000_000;
     }
 
     /** A dial takes the loop about a millisecond, so the more links are closed, the later the first one starts. */
-private long limitBackoff(long backoffNanos) {
- return Math.clamp(backoffNanos, Math.min((linksById.size() - answeringCount) * BACKOFF_NANOS_PER_CLOSED_LINK, UNREACHABLE_NANOS / 2), Math.max(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, linksById.size() * BACKOFF_NANOS_PER_WORKER));
+    private long limitBackoff(long backoffNanos) {
+        return Math.clamp(
+                backoffNanos,
+                Math.min((linksById.size() - answeringCount) * BACKOFF_NANOS_PER_CLOSED_LINK, UNREACHABLE_NANOS / 2),
+                Math.max(PersistentLink.DEFAULT_MAX_BACKOFF_NANOS, linksById.size() * BACKOFF_NANOS_PER_WORKER));
     }
 
     @Override

@@ -1,13 +1,11 @@
 package com.dinvale.modelpool.transport.link;
 
-import java.util.function.LongUnaryOperator;
-
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +29,16 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
     public PersistentLink(
             Transport transport, LinkProtocol<C, S> protocol, Address address, LinkListener<S, C> listener) {
         this(transport, protocol, address, listener, nanos -> Math.min(nanos, DEFAULT_MAX_BACKOFF_NANOS));
-}
+    }
 
-/** {@code backoffLimiter} maps the exponential backoff to the one that applies. */
-
+    /** {@code backoffLimiter} maps the exponential backoff to the one that applies. */
     public PersistentLink(
             Transport transport,
             LinkProtocol<C, S> protocol,
             Address address,
             LinkListener<S, C> listener,
-            LongUnaryOperator backoffLimiter) { this.backoffLimiter = backoffLimiter;
+            LongUnaryOperator backoffLimiter) {
+        this.backoffLimiter = backoffLimiter;
         this.transport = transport;
         this.protocol = protocol;
         this.address = address;
@@ -82,7 +80,7 @@ public final class PersistentLink<C extends MessageLite, S extends MessageLite> 
 
         @Override
         public void onClosed(String cause) {
-backoffNanos = backoffLimiter.applyAsLong(backoffNanos);
+            backoffNanos = backoffLimiter.applyAsLong(backoffNanos);
             transport
                     .getLoop()
                     .schedule(

@@ -80,9 +80,11 @@ public final class CpuIsolation {
     }
 
     /** Makes the calling thread the event loop. */
-public void registerLoopThread() { setRank(0, CpuRank.CRITICAL); }
+    public void registerLoopThread() {
+        setRank(0, CpuRank.CRITICAL);
+    }
 
-/**
+    /**
      * Ranks the threads that exist, which may have started at a low priority. The JIT compilers become loaders, because
      * one compilation can take 100 ms. The collector ranks with the event loop, which waits for it.
      */
@@ -91,7 +93,8 @@ public void registerLoopThread() { setRank(0, CpuRank.CRITICAL); }
             String name = readThreadName(threadId);
             if (name.contains(COMPILER_THREAD_NAME)) {
                 addLoaderThread(threadId);
-            } else { setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
+            } else {
+                setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
             }
         });
     }
@@ -147,9 +150,9 @@ public void registerLoopThread() { setRank(0, CpuRank.CRITICAL); }
         }
     }
 
-private boolean setRank(int threadId, CpuRank rank) {
- return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, mode == Mode.IDLE);
-}
+    private boolean setRank(int threadId, CpuRank rank) {
+        return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, mode == Mode.IDLE);
+    }
 
     /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */
     private void bindThread(int threadId, BitSet slots) {

@@ -199,7 +199,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         boolean critical = model.getPriority() == Priority.CRITICAL;
         if (child != null) {
             owner.launcher.execute(() -> {
-                if (child.isAlive() && !owner.isolation.setProcessRank(child.pid(), critical ? CpuRank.CRITICAL : CpuRank.SHARED) && critical) {
+                if (child.isAlive()
+                        && !owner.isolation.setProcessRank(child.pid(), critical ? CpuRank.CRITICAL : CpuRank.SHARED)
+                        && critical) {
                     LOG.warn(
                             "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
                                     + " because the worker lacks CAP_SYS_NICE",
