@@ -1,5 +1,7 @@
 # Quotas: equal shares, aggregated on demand
 
+`quota-partial-loans.md` replaced the whole-share loans and the choice of the aggregator that this entry describes.
+
 ## The problem
 
 Several gateways must admit at most `rate × T + burst` under any fault, and without faults refuse at most 0.1 percentage points more than one central bucket. Refusals must stay immediate at 70,000 attempts/s, and 2,000 idle models must cost nothing.

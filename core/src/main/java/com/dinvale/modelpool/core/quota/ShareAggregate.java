@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** The aggregator's side of one model: the shares that it has borrowed, and the tokens that it has granted from them. */
 final class ShareAggregate {
     private static final long COLLECTION_TIMEOUT_NANOS = 40_000_000;
-    private static final long OVERLOAD_WINDOW_NANOS = 100_000_000;
-    private static final int SUSTAINED_WINDOW_COUNT = 10;
-    private static final int MIN_OVERLOAD_REFUSALS = 20;
 
     /** While the aggregator's own clients take every token, a gateway with its own share asks only this often. */
     private static final long DEPLETED_BACKOFF_NANOS = 50_000_000;
@@ -20,9 +17,8 @@ final class ShareAggregate {
         int escrowCount;
 
         long escrowExpiryNanos;
-        long lastWindowIndex = -1;
 
-        /** A request that arrives before this time was sent before the requester got a large part of its loan back. */
+        /** A request that arrives before this time was sent before the requester got a part of its loan back. */
         long returnInFlightUntilNanos;
 
         @Nullable
@@ -34,6 +30,7 @@ final class ShareAggregate {
     private final TokenBucket bucket;
     private final BorrowedShares loans;
     private final PressureController pressure;
+    private final OverloadDetector overload;
     private final Map<PeerSession, Account> accounts = new LinkedHashMap<>();
     private final Account localAccount = new Account();
     private int escrowCount;
@@ -42,17 +39,11 @@ final class ShareAggregate {
     private boolean hasPartialLoans;
     private long lastLocalRefusalNanos;
 
-    private long windowIndex;
-    private long windowGrantCount;
-    private long windowRefusalCount;
-    private int windowRequesterCount;
-    private int requesterCount = 1;
-    private int overloadedWindowCount;
-
     ShareAggregate(QuotaManager manager, ModelQuota model, TokenBucket bucket, long nowNanos) {
         this.manager = manager;
         this.model = model;
         this.bucket = bucket;
+        overload = new OverloadDetector(bucket);
         loans = new BorrowedShares(manager, model, bucket);
         pressure = new PressureController(manager, model, bucket, loans, nowNanos);
     }
@@ -76,11 +67,7 @@ final class ShareAggregate {
 
     /** Under sustained overload the aggregator's own clients would get every token, unless the others keep a share. */
     boolean servesLocalRequestsFirst() {
-        return !isOverloaded() || hasPartialLoans;
-    }
-
-    private boolean isOverloaded() {
-        return overloadedWindowCount >= SUSTAINED_WINDOW_COUNT;
+        return !overload.isOverloaded() || hasPartialLoans;
     }
 
     /** Stops granting. The shares go back as soon as the granted tokens are accounted for. */
@@ -202,8 +189,8 @@ final class ShareAggregate {
                 peer != null,
                 hasAllShares(),
                 nowNanos);
-        recordDemand(
-                account,
+        recordDecisions(
+                peer,
                 grantedCount + (inDebt ? 0 : request.getDebtCount()),
                 Math.max(0, request.getWaitingCount() - grantedCount)
                         + request.getRefusedCount()
@@ -216,7 +203,7 @@ final class ShareAggregate {
                         .setGrantedCount(grantedCount)
                         .setExpiredCount(request.getHeldCount() - heldCount)
                         .setEmptyNanos(getEmptyNanos(nowNanos))
-                        .setOverloaded(isOverloaded())
+                        .setOverloaded(overload.isOverloaded())
                         .build(),
                 nowNanos);
     }
@@ -238,9 +225,9 @@ final class ShareAggregate {
         }
         double surplus = tokens - model.getBurst() * model.getShare() / 2;
         return (int)
-                (isOverloaded()
-                        ? Math.max(surplus, Math.ceil(tokens / requesterCount))
-                        : surplus / (2 * requesterCount));
+                (overload.isOverloaded()
+                        ? Math.max(surplus, Math.ceil(tokens / overload.getRequesterCount()))
+                        : surplus / (2 * overload.getRequesterCount()));
     }
 
     private void setEscrow(Account account, int count, long nowNanos) {
@@ -254,28 +241,12 @@ final class ShareAggregate {
     void recordLocalRequest(boolean granted, long nowNanos) {
         pressure.recordDemand(1, false, hasAllShares(), nowNanos);
         lastLocalRefusalNanos = granted ? lastLocalRefusalNanos : nowNanos;
-        recordDemand(localAccount, granted ? 1 : 0, granted ? 0 : 1, nowNanos);
+        recordDecisions(null, granted ? 1 : 0, granted ? 0 : 1, nowNanos);
     }
 
-    private void recordDemand(Account account, int grantedCount, int refusedCount, long nowNanos) {
-        long index = nowNanos / OVERLOAD_WINDOW_NANOS;
-        if (index != windowIndex) {
-            boolean overloaded = index == windowIndex + 1
-                    && bucket.getTokens(nowNanos) < 1 + bucket.getCapacity() / 2
-                    && windowRefusalCount >= Math.max(MIN_OVERLOAD_REFUSALS, windowGrantCount / 2);
-            overloadedWindowCount = overloaded ? Math.min(SUSTAINED_WINDOW_COUNT, overloadedWindowCount + 1) : 0;
-            requesterCount = Math.max(1, windowRequesterCount);
-            windowIndex = index;
-            windowGrantCount = 0;
-            windowRefusalCount = 0;
-            windowRequesterCount = 0;
-        }
-        if (account.lastWindowIndex != index) {
-            account.lastWindowIndex = index;
-            windowRequesterCount++;
-        }
-        windowGrantCount += grantedCount;
-        windowRefusalCount += refusedCount;
+    private void recordDecisions(@Nullable PeerSession peer, int grantedCount, int refusedCount, long nowNanos) {
+        overload.recordDecisions(
+                peer == null ? manager.getGatewayId() : peer.gatewayId, grantedCount, refusedCount, nowNanos);
         if (bucket.isShort(nowNanos)) {
             collectShares(false, nowNanos);
         }

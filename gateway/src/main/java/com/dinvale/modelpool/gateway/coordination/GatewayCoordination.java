@@ -110,7 +110,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
                 .description("The fraction of every quota that belongs to this gateway")
                 .register(registry);
         Gauge.builder("modelpool.gateway.quota.aggregated.models", quotas, QuotaManager::getAggregatedModelCount)
-                .description("Models whose whole bucket this gateway holds")
+                .description("Models for which this gateway borrows the shares of others")
                 .register(registry);
         FunctionCounter.builder("modelpool.gateway.quota.messages", quotas, QuotaManager::getSentEntryCount)
                 .description("Loans, token requests and replies sent to other gateways")

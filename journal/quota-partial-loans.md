@@ -1,0 +1,84 @@
+# Quotas: partial loans
+
+## The problem
+
+With whole-share loans (`quota-aggregation.md`), a share that was a quarter short moved to one aggregator, together with
+all the others. Light Poisson traffic causes that. Two defects followed:
+
+- When the aggregator died or paused, the model was refused everywhere for 0.9 s, at 22% of its quota in the independent
+  check. The bound forbids using a lent share before the loan has expired.
+- Every request of an aggregated model needed a token from the aggregator. In the 10x run, with 40 slow gateways, 22,000
+  invoices a second were admitted of a quota of 55,000.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shorter loans | Not built. The outage shrinks but stays, and ordinary pauses lose buckets |
+| Loans between any two gateways, without an aggregator | Not built. Bursts and small quotas still need one bucket (38 to 75 points of excess with ideal moving shares), so it adds a second protocol |
+| The aggregator lends shares onward | Not built. Two loans in a chain double the time until a share can be reclaimed |
+| **Loans of a part of a share, sized by each lender's demand** | Chosen |
+
+No token is lost while all buckets are full, or while all are empty. So a lender keeps more than its demand when the
+quota is ample, and less when it is depleted. Only between the two does it keep nothing.
+
+- **Demand** is one number: a request count that decays with the time constant `burst / rate`. Its peak is the capacity
+  of the smallest fraction of the quota that would have sufficed, for steady traffic and bursts alike.
+- **The aggregator is the first gateway that runs short**, not the one that the model's name selects. A model whose
+  clients use one gateway then needs no token messages, at any round trip.
+- **The bound.** A lender stops using a part before it offers it, and uses it again only after a receipt, which the
+  aggregator sends when the rest of its bucket covers the granted tokens.
+- Tokens now last 250 ms instead of 150, to outlast two round trips of 100 ms. Loans last 650 ms instead of 750, so the
+  time until a share is reclaimed is unchanged.
+- The messages have new field numbers. During a rolling upgrade, old and new gateways do not borrow from each other. An
+  old gateway raises its share 100 ms earlier than a new one's unspent tokens can expire; a mixed pool was not tested.
+
+## Results
+
+`modelpool simulate --quota-accuracy --round-trip R`, seed 1. Each cell is points refused beyond one central bucket,
+and messages per second. Old is 54bf53e with the same traffic; new is 8ee6b4b.
+
+| Traffic | 0.3 ms, old | 0.3 ms, new | 3 ms, old | 3 ms, new | 30 ms, old | 30 ms, new | 100 ms, old | 100 ms, new |
+|---|---|---|---|---|---|---|---|---|
+| at the quota | 0.00; 995 | 0.00; 55 | 0.00; 1,067 | 0.00; 241 | 23.81; 153 | 0.00; 20 | 66.81; 56 | 0.06; 15 |
+| 95%, one gateway | 0.00; 396 | 0.00; 1 | 0.00; 393 | 0.00; 1 | 34.37; 55 | 0.00; 1 | 94.40; 20 | 0.24; 0 |
+| twice the quota, skewed | 0.02; 2,997 | 0.01; 319 | 0.03; 1,892 | 0.10; 146 | 0.04; 174 | 0.06; 124 | 35.45; 59 | 0.14; 63 |
+| 70,000 attempts/s | 0.00; 3,447 | 0.00; 727 | 0.00; 2,000 | 0.00; 224 | 0.01; 200 | 0.00; 123 | 0.02; 60 | 0.00; 62 |
+| on and off, 0.4 s period | 0.01; 2,213 | 0.01; 1,424 | 0.02; 821 | 0.00; 774 | 34.07; 110 | 4.94; 155 | 86.37; 42 | 7.20; 112 |
+| bursts of 200 | 0.03; 10 | 0.01; 6 | 0.28; 9 | 0.13; 6 | 2.58; 9 | 11.75; 26 | 61.27; 8 | 45.26; 24 |
+| burst 10, rate 40 | 0.00; 91 | 0.00; 39 | 0.01; 89 | 0.03; 39 | 12.85; 70 | 0.17; 37 | 85.42; 38 | 38.01; 13 |
+| 40 gateways, 109% | 0.04; 109,469 | 0.08; 1,142 | 0.02; 24,298 | 0.08; 1,180 | 26.49; 2,095 | 0.15; 1,485 | 82.73; 763 | 0.10; 815 |
+| 40 gateways, 90%, skewed | 0.00; 16,447 | 0.00; 198 | 0.00; 12,376 | 0.00; 206 | 38.46; 2,213 | 0.02; 362 | 91.49; 920 | 0.52; 450 |
+| 40 gateways, 50%, burst 400 | 0.00; 2,319 | 0.00; 64 | 0.00; 2,274 | 0.00; 59 | 18.96; 1,672 | 0.00; 74 | 95.33; 762 | 0.01; 93 |
+| 40 gateways, 90%, burst 400 | 0.00; 4,176 | 0.00; 3,610 | 0.00; 4,017 | 0.00; 3,461 | 34.49; 2,167 | 0.01; 1,709 | 93.95; 886 | 3.35; 380 |
+| 40 gateways, 20% on one | 0.00; 421 | 0.00; 5 | 0.00; 312 | 0.00; 9 | 40.59; 58 | 0.00; 5 | 92.95; 26 | 0.17; 7 |
+| critical, 40 gateways, 83% | 0.00; 33,357 | 0.00; 99 | 0.00; 24,570 | 0.00; 98 | 0.00; 2,597 | 0.00; 99 | 0.00; 54 | 0.00; 249 |
+
+At 0.3 ms all 24 experiments are within 0.1 points for seeds 1 to 8. The 600 models of `QuotaLoanTest` (40 gateways,
+10,400 requests/s) lost 0, 0 and 0.08 points at 3, 30 and 100 ms, with 380, 2,050 and 400 messages a second.
+
+## Steps, each with its own effect
+
+| Step | Effect |
+|---|---|
+| Partial loans and the new election, with three levels | 95% on one gateway at 100 ms: 94.4 to 0.39 points. But a critical model at 83% still cost 31,000 messages/s on 40 gateways |
+| A level that keeps the peak without headroom; in large pools, lenders keep their demand and ask less often | 31,000 to 186 messages/s; 40 gateways at 109%: 15,500 to 1,750, but 0.09 to 0.34 points |
+| Twice the level is kept while demand has just begun | 0.43 to 0.08 points at 109% |
+| Each waiting request has its own timeout, and one that was sent while a share returned is not a shortage | 40 gateways at 50% and 30 ms: 15.9 to 0.006 points |
+| The first shortage asks for spare capacity only, and 30 ms is the limit for waiting | The simulator's light traffic at 40 ms: from 3 violations in 3,000 seeds to 0 in 10,000 |
+| It also asks for only half of each share | `CoordinationTest` failed before: the aggregator paused right after a collection, and idle gateways had kept two tokens |
+| A lender in overload keeps nothing if its share is under 8 tokens, or its traffic is bursty | Rate 0.5: 0.65 to 0.00 points. Two gateways, seed 5: 0.25 to under 0.1 |
+
+## Wrong guesses
+
+The loss at 109% was first blamed on tokens in escrow, and then on lenders that lent while their own buckets drained.
+Keeping half of the deficit as well changed nothing there, and cost a critical model 0.4 points at 100 ms. A trace of all
+tokens showed that the whole loss arose in the first 0.6 s: the demand level lagged, so lenders lent a rate that they
+needed, and it overflowed at the aggregator.
+
+## What remains
+
+- Near the quota, and for 10 s after the bucket was half empty, lenders keep nothing. An aggregator's failure then still
+  costs 0.93 s. An exact quota for bursts needs the tokens in one bucket, and the bound forbids a second copy.
+- 40 gateways at 90% of a quota with shares of 10 tokens still cost 3,600 messages a second.
+- Bursts of 200 at 30 ms got worse, from 2.6 to 11.8 points: a distant gateway keeps a share for a burst that is over.
