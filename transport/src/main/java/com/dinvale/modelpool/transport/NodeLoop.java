@@ -24,9 +24,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
     public NodeLoop(String threadName) {
         group = new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory(threadName, true),
-                IoUringTrial.ENABLED ? IoUringTrial.createFactory() : EpollIoHandler.newFactory());
+                1, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
         eventLoop = group.next();
     }
 

@@ -10,8 +10,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +60,7 @@ public final class Transport {
         AtomicInteger connectionCount = new AtomicInteger();
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .group(loop.getEventLoop())
-                .channel(IoUringTrial.ENABLED ? IoUringServerSocketChannel.class : EpollServerSocketChannel.class)
+                .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(createInitializer(channel -> {
@@ -91,7 +89,7 @@ public final class Transport {
     public CompletableFuture<Channel> connect(Address address, Consumer<Channel> initializer) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.getEventLoop())
-                .channel(IoUringTrial.ENABLED ? IoUringSocketChannel.class : EpollSocketChannel.class)
+                .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(createInitializer(channel -> {
@@ -130,7 +128,6 @@ public final class Transport {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                IoUringTrial.configureChannel(channel);
                 initializer.accept(channel);
             }
         };
