@@ -74,9 +74,8 @@ final class HomeSubsetStrategy<P> implements DispatchStrategy<P> {
 
     /** Many gateways that overflowed in one order would collide, so each prefers its own sample of the other homes. */
     private double computeForeignTier(Replica<P> replica) {
-        double spread = Math.max(0, 1 - (double) SubsetStrategy.MIN_WIDTH / context.gatewayCount);
         long seed = (long) replica.worker.workerId.hashCode() << 32 | context.gatewayIndex;
-        return spread * new SplittableRandom(seed).nextDouble();
+        return context.getSurplusGatewayShare() * new SplittableRandom(seed).nextDouble();
     }
 
     @Override

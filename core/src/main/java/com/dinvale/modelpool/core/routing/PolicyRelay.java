@@ -28,10 +28,16 @@ final class PolicyRelay<P> {
     void checkWorker(WorkerConnection<P> worker) {
         ReplicaTable table = worker.getTable();
         if (table != null && !worker.isForeign() && table.getPolicyRevision() < context.policy.getRevision()) {
-            dueNanosByWorker.putIfAbsent(worker, context.scheduler.getNanos() + DELAY_NANOS);
+            dueNanosByWorker.computeIfAbsent(worker, _ -> context.scheduler.getNanos() + drawDelayNanos());
         } else {
             removeWorker(worker);
         }
+    }
+
+    /** Many gateways take turns, so that the first one's excerpt spares the others theirs. */
+    private long drawDelayNanos() {
+        double spread = context.getSurplusGatewayShare();
+        return DELAY_NANOS + (spread == 0 ? 0 : (long) (RESEND_INTERVAL_NANOS * spread * context.random.nextDouble()));
     }
 
     void removeWorker(WorkerConnection<P> worker) {

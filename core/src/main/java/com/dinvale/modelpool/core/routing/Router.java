@@ -9,7 +9,9 @@ import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,6 +91,7 @@ public final class Router<P> {
 
     /** After this returns, no result comes from a digest that {@code policy} does not approve. */
     public void applyPolicy(PolicySnapshot policy) {
+        Set<String> changedModels = findChangedApprovals(context.policy, policy);
         context.policy = policy;
         List<String> gatewayIds = policy.getPolicy().getGatewaysList().stream()
                 .map(GatewayMember::getId)
@@ -108,9 +111,24 @@ public final class Router<P> {
         }
         previousRoutes.forEach(ModelRoute::failUnservableCalls);
         for (WorkerConnection<P> worker : workers) {
-            worker.updateReplicas();
+            if (worker.listsAnyModel(changedModels)) {
+                worker.updateReplicas();
+            }
             relay.checkWorker(worker);
         }
+    }
+
+    /** Returns the models whose approved digests differ between {@code previous} and {@code next}. */
+    private static Set<String> findChangedApprovals(PolicySnapshot previous, PolicySnapshot next) {
+        PolicyUpdate difference = next.createUpdate(previous);
+        Set<String> names = new HashSet<>(difference.getRemovedModelsList());
+        for (ModelPolicy model : difference.getPolicy().getModelsList()) {
+            ModelPolicy known = previous.findModel(model.getName());
+            if (known == null || !known.getApprovedList().equals(model.getApprovedList())) {
+                names.add(model.getName());
+            }
+        }
+        return names;
     }
 
     /** Stops requests from waiting for the models in {@code blocked}, and lets them wait for all others. */

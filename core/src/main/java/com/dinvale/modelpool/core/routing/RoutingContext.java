@@ -34,6 +34,11 @@ final class RoutingContext<P> {
         demand = new DemandReporter<>(scheduler, host);
     }
 
+    /** Returns the share of the gateways beyond the four that should use a worker; 0 in a pool with no more. */
+    double getSurplusGatewayShare() {
+        return Math.max(0, 1 - (double) SubsetStrategy.MIN_WIDTH / gatewayCount);
+    }
+
     /** Returns how long a reply that needs no computation may take before it is overdue. */
     long getReplyTimeoutNanos() {
         return roundTrip.getUpperBoundNanos() + MILLISECOND;

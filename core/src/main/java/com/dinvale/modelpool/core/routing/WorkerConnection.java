@@ -3,10 +3,12 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.RoutingContext.SECOND;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Cancel;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.IdleSubscription;
+import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The router's state for one open link to a worker: its replicas, its unanswered attempts and its clock. */
@@ -111,7 +114,7 @@ public final class WorkerConnection<P> {
                             .setIdleSubscription(IdleSubscription.getDefaultInstance())
                             .build());
                 }
-                table = message.getReplicaTable();
+                table = deduplicateTable(message.getReplicaTable());
                 updateReplicas();
                 router.onReplicaTable(this);
             }
@@ -136,6 +139,38 @@ public final class WorkerConnection<P> {
     @Nullable
     ReplicaTable getTable() {
         return table;
+    }
+
+    /**
+     * Returns {@code received} with the names, digests and signatures that the gateway already holds. Thousands of tables
+     * arrive in a surge, and a young collection copies what each one retains (journal/gateway-subsets.md).
+     */
+    private ReplicaTable deduplicateTable(ReplicaTable received) {
+        ReplicaTable.Builder result = received.toBuilder().setWorkerId(workerId).clearReplicas();
+        String clusterId = context.policy.getPolicy().getClusterId();
+        if (clusterId.equals(received.getClusterId())) {
+            result.setClusterId(clusterId);
+        }
+        for (ReplicaStatus status : received.getReplicasList()) {
+            ReplicaStatus.Builder shared = status.toBuilder();
+            ModelRoute<P> route = router.findRoute(status.getModel());
+            ApprovedArtifact approval = context.policy.findApproval(status.getModel(), status.getDigest());
+            if (route != null && approval != null) {
+                shared.setModel(route.name).setDigest(approval.getDigest());
+                ModelSignature signature = route.signatures.get(status.getDigest());
+                if (status.hasSignature() && status.getSignature().equals(signature)) {
+                    shared.setSignature(signature);
+                }
+            }
+            result.addReplicas(shared);
+        }
+        return result.build();
+    }
+
+    boolean listsAnyModel(Set<String> modelNames) {
+        return table != null
+                && !modelNames.isEmpty()
+                && table.getReplicasList().stream().anyMatch(status -> modelNames.contains(status.getModel()));
     }
 
     /** Whether the worker has a policy, and it is another cluster's. */
