@@ -121,7 +121,7 @@ def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measureme
         # Connections are established before the measured interval.
         setup_seconds = TLS_SETUP_SECONDS if server.scheme == "https" else 0
         command += [f"--warm-up-time={setup_seconds * 1000:.0f}ms"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
             try:
                 time.sleep(setup_seconds)
                 cpu_seconds = read_cpu_seconds(server.pid)
@@ -130,6 +130,8 @@ def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measureme
                 cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
             finally:
                 process.kill()
+        if process.returncode != 0:
+            raise RuntimeError(f"h2load failed:\n{output}")
         rows = [line.split("\t") for line in log_file.read_text().splitlines()]
     data_bytes = re.search(r"\((\d+)\) data", output)
     if not rows or data_bytes is None:

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import io.netty.buffer.ByteBuf;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ final class ClientCall {
     private final String modelName;
     private final ModelState model;
     private final AsciiString path;
-    private final byte[] message;
+    private final ByteBuf message;
     private final long startNanos;
     private final long timeoutNanos;
     private final CompletableFuture<InferenceReply> reply;
@@ -35,7 +36,7 @@ final class ClientCall {
             GatewayGroup gateways,
             InferenceRequest request,
             AsciiString path,
-            byte[] message,
+            ByteBuf message,
             long startNanos,
             CompletableFuture<InferenceReply> reply) {
         this.gateways = gateways;
@@ -52,8 +53,9 @@ final class ClientCall {
         return path;
     }
 
-    byte[] getMessage() {
-        return message;
+    /** Returns a view of the message, which the caller must release. */
+    ByteBuf duplicateMessage() {
+        return message.retainedDuplicate();
     }
 
     long getRemainingNanos() {
@@ -77,7 +79,7 @@ final class ClientCall {
         if (reply.isDone() || getRemainingNanos() <= 0) {
             return;
         }
-        GatewayConnection connection = gateways.selectConnection(message.length, attempts);
+        GatewayConnection connection = gateways.selectConnection(message.readableBytes(), attempts);
         if (connection != null) {
             attemptCount++;
             Attempt attempt = new Attempt(this, connection);

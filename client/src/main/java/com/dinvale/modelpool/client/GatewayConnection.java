@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.client;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -149,14 +148,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
         Http2Headers headers = ReadOnlyHttp2Headers.clientHeaders(
                 false, POST, attempt.call.getPath(), gateway.getScheme(), gateway.getAuthority(), fields);
         encoder().writeHeaders(context, streamId, headers, 0, false, context.newPromise());
-        encoder()
-                .writeData(
-                        context,
-                        streamId,
-                        Unpooled.wrappedBuffer(attempt.call.getMessage()),
-                        0,
-                        true,
-                        context.newPromise());
+        encoder().writeData(context, streamId, attempt.call.duplicateMessage(), 0, true, context.newPromise());
         if (streamId > MAX_STREAM_ID) {
             retire("stream ids exhausted");
         }

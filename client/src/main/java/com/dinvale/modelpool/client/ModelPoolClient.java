@@ -5,6 +5,9 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.TrustedAuthorities;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -83,7 +86,7 @@ public final class ModelPoolClient implements AutoCloseable {
     /** Sends {@code request} and waits for its reply. An interrupt cancels the call. */
     @SuppressWarnings("UnusedException") // The new exception has the same failure, and the caller's stack.
     public InferenceReply infer(InferenceRequest request) throws InterruptedException {
-        CompletableFuture<InferenceReply> reply = startCall(request, WireFormat.INFER_PATH);
+        CompletableFuture<InferenceReply> reply = startCall(request, WireFormat.INFER_PATH, /* callerWaits= */ true);
         try {
             return reply.get();
         } catch (ExecutionException e) {
@@ -102,13 +105,14 @@ public final class ModelPoolClient implements AutoCloseable {
 
     private CompletableFuture<InferenceReply> startAsyncCall(
             InferenceRequest request, AsciiString path, Executor executor) {
-        CompletableFuture<InferenceReply> reply = startCall(request, path);
+        CompletableFuture<InferenceReply> reply = startCall(request, path, /* callerWaits= */ false);
         CompletableFuture<InferenceReply> delivered = reply.whenCompleteAsync((value, error) -> {}, executor);
         delivered.whenComplete((value, error) -> reply.cancel(false));
         return delivered;
     }
 
-    private CompletableFuture<InferenceReply> startCall(InferenceRequest request, AsciiString path) {
+    private CompletableFuture<InferenceReply> startCall(
+            InferenceRequest request, AsciiString path, boolean callerWaits) {
         long startNanos = System.nanoTime();
         long tensorBytes = request.inputs().stream()
                 .mapToLong(input -> input.getByteCount())
@@ -119,9 +123,13 @@ public final class ModelPoolClient implements AutoCloseable {
                     "model '" + request.model() + "': the inputs have " + tensorBytes + " bytes; the limit is "
                             + MAX_REQUEST_BYTES)));
         }
-        byte[] message = WireFormat.encodeRequest(request);
-        long callBytes = (long) message.length + CALL_OVERHEAD_BYTES;
-        long limitBytes = MAX_PENDING_BYTES - (message.length > SMALL_REQUEST_BYTES ? SMALL_RESERVE_BYTES : 0);
+        ByteBuf encoded = WireFormat.encodeRequest(request);
+        // A caller that does not wait may reuse the buffers of its tensors at once.
+        ByteBuf message = callerWaits && tensorBytes > SMALL_REQUEST_BYTES
+                ? encoded
+                : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
+        long callBytes = (long) message.readableBytes() + CALL_OVERHEAD_BYTES;
+        long limitBytes = MAX_PENDING_BYTES - (message.readableBytes() > SMALL_REQUEST_BYTES ? SMALL_RESERVE_BYTES : 0);
         boolean withinLimit = pendingBytes.addAndGet(callBytes) <= limitBytes;
         CompletableFuture<InferenceReply> reply = new CompletableFuture<>();
         reply.whenComplete((value, error) -> pendingBytes.addAndGet(-callBytes));

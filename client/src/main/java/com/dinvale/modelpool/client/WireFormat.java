@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Failure;
@@ -15,12 +16,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +60,8 @@ final class WireFormat {
         }
     }
 
-    static byte[] encodeRequest(InferenceRequest request) {
+    /** Returns the prefixed message, which shares the contents of the tensors and needs no release. */
+    static ByteBuf encodeRequest(InferenceRequest request) {
         ModelInferRequest.Builder builder = ModelInferRequest.newBuilder()
                 .setModelName(request.model())
                 .setModelVersion(request.version())
@@ -68,20 +73,35 @@ final class WireFormat {
             for (long dimension : input.getShape()) {
                 tensor.addShape(dimension);
             }
-            builder.addInputs(tensor).addRawInputContents(UnsafeByteOperations.unsafeWrap(input.getData()));
+            builder.addInputs(tensor);
         }
         request.outputNames()
                 .forEach(name -> builder.addOutputs(ModelInferRequest.InferRequestedOutputTensor.newBuilder()
                         .setName(name)));
-        ModelInferRequest message = builder.build();
-        byte[] encoded = new byte[PREFIX_BYTES + message.getSerializedSize()];
-        ByteBuffer.wrap(encoded).putInt(1, message.getSerializedSize());
-        try {
-            message.writeTo(CodedOutputStream.newInstance(encoded, PREFIX_BYTES, message.getSerializedSize()));
-        } catch (IOException e) {
-            throw new AssertionError("the array has the message's size", e);
+        List<ByteBuffer> parts = new ArrayList<>();
+        ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+        parts.add(prefix);
+        parts.add(ByteBuffer.wrap(builder.build().toByteArray()));
+        for (Tensor input : request.inputs()) {
+            parts.add(encodeContentsHeader(input.getByteCount()));
+            parts.add(input.getData().order(ByteOrder.BIG_ENDIAN));
         }
-        return encoded;
+        ByteBuf message = Unpooled.wrappedBuffer(parts.toArray(ByteBuffer[]::new));
+        prefix.putInt(1, message.readableBytes() - PREFIX_BYTES);
+        return message;
+    }
+
+    /** Returns the tag and the length of one entry of {@code raw_input_contents}. */
+    private static ByteBuffer encodeContentsHeader(int byteCount) {
+        byte[] header = new byte[1 + CodedOutputStream.computeUInt32SizeNoTag(byteCount)];
+        CodedOutputStream output = CodedOutputStream.newInstance(header);
+        try {
+            output.writeTag(ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(byteCount);
+        } catch (IOException e) {
+            throw new AssertionError("the array has the header's size", e);
+        }
+        return ByteBuffer.wrap(header);
     }
 
     /** Returns a result whose tensors share {@code message}. */

@@ -7,12 +7,14 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.InferenceReply.Fallback;
 import com.dinvale.modelpool.client.InferenceReply.Overload;
 import com.dinvale.modelpool.client.InferenceReply.Result;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +73,29 @@ class ModelPoolClientTest {
         List<CompletableFuture<InferenceReply>> replies = new ArrayList<>();
         waitUntil(() -> replies.add(client.inferAsync(REQUEST)) && first.heldCount.get() >= heldCount);
         return replies;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callerMayReuseItsBuffersOnceTheMethodReturns(boolean blocking) throws InterruptedException {
+        ByteBuffer contents = ByteBuffer.allocateDirect(20 << 20);
+        int lastIndex = contents.capacity() - 1;
+        List<Tensor> inputs = List.of(
+                new Tensor("empty", DataType.UINT8, new long[] {0}, ByteBuffer.allocate(0)),
+                new Tensor(
+                        "large", DataType.UINT8, new long[] {contents.capacity()}, contents.put(lastIndex, (byte) 7)),
+                Tensor.createBytes("small", new byte[] {1, 2}));
+        InferenceRequest request = InferenceRequest.create("model", inputs, TIMEOUT);
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            CompletableFuture<InferenceReply> reply =
+                    blocking ? CompletableFuture.completedFuture(client.infer(request)) : client.inferAsync(request);
+            contents.put(lastIndex, (byte) 0);
+            List<Tensor> outputs = ((Result) reply.join()).outputs();
+            assertThat(outputs).extracting(Tensor::getName).containsExactly("empty", "large", "small");
+            assertThat(outputs.get(1).getData().get(lastIndex)).isEqualTo((byte) 7);
+            assertThat(outputs.get(2).getData()).isEqualTo(inputs.get(2).getData());
+        }
     }
 
     @ParameterizedTest
