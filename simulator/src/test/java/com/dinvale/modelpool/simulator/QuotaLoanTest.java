@@ -94,6 +94,25 @@ class QuotaLoanTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {300, 600, 750, 850, 900})
+    void surgesFromASteadyRateFindAsManyTokensAsInOneCentralBucket(int steadyRate) {
+        startPool(4, 300_000, 1, 1000);
+        CentralBucket central = new CentralBucket(1000, 250);
+        long centralRefusedCount = 0;
+        while (world.getNanos() < 400 * SECOND) {
+            offeredCount++;
+            centralRefusedCount += central.takeToken(world.getNanos()) ? 0 : 1;
+            GatewayNode gateway =
+                    world.drawChance(0.83) ? world.gateways.getFirst() : world.selectRandom(world.gateways);
+            gateway.requestToken(MODEL, granted -> refusedCount += granted ? 0 : 1);
+            int rate = world.getNanos() / SECOND % 40 < 30 ? steadyRate : 1200;
+            world.time.advanceBy((long) (world.random.nextExponential() / rate * SECOND));
+        }
+
+        assertThat(100.0 * (refusedCount - centralRefusedCount) / offeredCount).isLessThan(0.1);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 30, 100})
     void fortyGatewaysAdmitSixHundredModelsWithFewMessages(int roundTripMillis) {
         startPool(40, roundTripMillis * MILLISECOND, 600, 1600);

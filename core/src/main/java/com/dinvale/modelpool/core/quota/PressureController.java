@@ -25,6 +25,8 @@ final class PressureController {
     /** Above this utilization, the shares cannot cover every gateway's demand with headroom. */
     private static final double HIGH_UTILIZATION = 0.7;
 
+    private static final double LOW_PRESSURE_DEFICIT = 1.0 / 8;
+    private static final double NEAR_QUOTA_DEFICIT = 1.0 / 16;
     private static final int MIN_CHANGE_UNITS = ShareLoan.WHOLE_UNITS / 8;
 
     private final QuotaManager manager;
@@ -86,6 +88,21 @@ final class PressureController {
                             MAX_HOLD_NANOS,
                             TokenBucket.MAX_WAIT_NANOS);
         }
+    }
+
+    /**
+     * Whether the pressure must rise. The lenders' buckets overflow while this one has a deficit, so the next surge would
+     * lack those tokens. Where loans are cheap to change, a smaller deficit is therefore a shortage.
+     */
+    boolean isShort(long nowNanos) {
+        if (manager.isLargePool() || manager.getMaxRoundTripNanos() > QuotaTiming.DISTANT_ROUND_TRIP_NANOS) {
+            return bucket.isShort(nowNanos);
+        }
+        if (getPressure() == QUOTA_PRESSURE_LOW) {
+            return bucket.isShortBy(LOW_PRESSURE_DEFICIT, nowNanos);
+        }
+        boolean nearQuota = nowNanos >= holdUntilNanos && loans.getRequest().getMaxUnits() == ShareLoan.WHOLE_UNITS;
+        return nearQuota ? bucket.isShortBy(NEAR_QUOTA_DEFICIT, nowNanos) : bucket.isShort(nowNanos);
     }
 
     /** Goes one level up, or to {@code HIGH} if {@code exhausted}, and returns the least time for which that lasts. */

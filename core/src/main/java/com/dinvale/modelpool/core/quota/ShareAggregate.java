@@ -247,7 +247,7 @@ final class ShareAggregate {
     private void recordDecisions(@Nullable PeerSession peer, int grantedCount, int refusedCount, long nowNanos) {
         overload.recordDecisions(
                 peer == null ? manager.getGatewayId() : peer.gatewayId, grantedCount, refusedCount, nowNanos);
-        if (bucket.isShort(nowNanos)) {
+        if (pressure.isShort(nowNanos)) {
             collectShares(false, nowNanos);
         }
     }

@@ -42,8 +42,13 @@ final class TokenBucket {
 
     /** Whether the demand seems to exceed the rate. This is noticed early, because other buckets overflow meanwhile. */
     boolean isShort(long nowNanos) {
+        return isShortBy(0.25, nowNanos);
+    }
+
+    /** Whether more than {@code fraction} of the capacity is missing, and more than chance explains. */
+    boolean isShortBy(double fraction, long nowNanos) {
         double noiseTokens = Math.min(MAX_NOISE_TOKENS, ratePerNano * MAX_NOISE_NANOS);
-        return getDeficit(nowNanos) > Math.max(noiseTokens, capacity / 4 + 1);
+        return getDeficit(nowNanos) > Math.max(noiseTokens, capacity * fraction + 1);
     }
 
     /** Takes up to {@code count} whole tokens, and returns how many it took. */
