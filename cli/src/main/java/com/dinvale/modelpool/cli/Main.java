@@ -68,6 +68,10 @@ public final class Main {
     private static int reportUsageError(CommandLine.ParameterException exception, String[] arguments) {
         CommandLine failed = exception.getCommandLine();
         failed.getErr().println("modelpool: " + exception.getMessage());
+        if (!failed.getSubcommands().isEmpty() && !(exception instanceof CommandLine.UnmatchedArgumentException)) {
+            failed.usage(failed.getErr());
+            return 2;
+        }
         CommandLine.UnmatchedArgumentException.printSuggestions(exception, failed.getErr());
         failed.getErr().println("See '" + failed.getCommandSpec().qualifiedName() + " --help'.");
         return 2;

@@ -148,8 +148,9 @@ public final class ControllerNode implements RunningNode {
         TrackerService tracker = new TrackerService(next);
         PlacementService placement = new PlacementService(next, tracker::getCachingWorkers, placementMetrics);
         next.startServices(new FenceService(next), List.of(tracker, placement));
-        new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor)
-                .registerRoutes(next.getRoutes());
+        PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
+        poolRoutes.registerRoutes(next.getRoutes());
+        poolRoutes.warmUp();
         new CredentialRoutes(next).registerRoutes(next.getRoutes());
         storeRoutes.registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());

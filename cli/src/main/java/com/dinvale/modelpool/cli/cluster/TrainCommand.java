@@ -34,6 +34,9 @@ import picocli.CommandLine.Option;
         description = "Create JVM caches with which workers, models and commands start faster and share memory.")
 public final class TrainCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    /** The exiting JVM assembles its cache, which takes minutes on a saturated machine. */
+    private static final Duration CACHE_WRITE_TIMEOUT = Duration.ofMinutes(10);
+
     private static final int REQUEST_COUNT = 200;
     private static final String REQUEST = """
             {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["training"]}]}""";
@@ -118,7 +121,7 @@ public final class TrainCommand implements Callable<Integer> {
                     .sendRequest("PUT", "/v1/pool?prune=true", "{\"models\": []}")
                     .requireSuccess();
             cluster.getProcesses().terminateNode("worker-0");
-            cluster.getProcesses().waitForExit("worker-0");
+            Polling.waitUntil(CACHE_WRITE_TIMEOUT, () -> "the worker in " + directory + " to write its cache", () -> !cluster.getProcesses().isRunning("worker-0"));
         }
     }
 }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import java.nio.charset.StandardCharsets;
+import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolDiff;
@@ -64,6 +66,14 @@ public final class PoolRoutes {
         this.loop = loop;
         this.executor = executor;
         termStartNanos = loop.getNanos();
+    }
+
+    /** Parses a pool and looks its digest up, so that the first change loads no classes and opens no connection to the store. */
+    public void warmUp() {
+        String digest = Digests.formatDigest(new byte[32]);
+        String pool = "{\"models\":[{\"name\":\"a\",\"approved_digests\":[\"" + digest + "\"],\"quota\":{\"rate\":1}}]}";
+        CompletableFuture.supplyAsync(() -> PoolFile.parseJson(pool.getBytes(StandardCharsets.UTF_8)), executor)
+                .thenCompose(_ -> store.findArtifacts(List.of(digest)));
     }
 
     public void registerRoutes(AdminRoutes routes) {
