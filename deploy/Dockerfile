@@ -4,5 +4,5 @@ COPY . /opt/modelpool
 ENV PATH=/opt/modelpool/bin:$PATH MODELPOOL_DATA_DIR=/var/lib/modelpool MODELPOOL_HOST=0.0.0.0
 RUN useradd --system --uid 10001 modelpool && install --directory --owner modelpool /var/lib/modelpool /opt/modelpool/cache
 USER 10001
-RUN MODELPOOL_HOST=127.0.0.1 modelpool train
+RUN modelpool train
 ENTRYPOINT ["modelpool"]

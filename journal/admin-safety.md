@@ -27,3 +27,8 @@ Workers are not asked: they run models unsandboxed, and nothing else takes a pol
 ## Named tokens and the store
 
 The store knew only the root token. Having it ask the controllers needs a new option on every store; passing uploads through a controller puts gigabytes on the leader. The leader now obtains a grant from the store, signed with the root token that both already have. The store sets the expiry, so no clocks are compared.
+
+## Found by following the guides
+
+- Replacing `tls.crt` one second before `tls.key` failed 5 of 1,030 new connections, because a node loaded the mismatched pair. It now signs and verifies one byte first, and otherwise keeps the previous pair.
+- With `MODELPOOL_CONTROLLERS` exported as the deployment guide says, `apply --dir DIR` would have gone to those controllers. The command line now takes precedence.

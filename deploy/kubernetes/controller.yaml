@@ -12,7 +12,7 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 60
-      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -22,6 +22,7 @@ spec:
       initContainers:
         - name: copy-token
           image: modelpool
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           command: [install, --mode=600, /secret/admin.token, /run/modelpool/admin.token]
           volumeMounts:
             - {name: secret, mountPath: /secret}
@@ -29,6 +30,7 @@ spec:
       containers:
         - name: controller
           image: modelpool
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args:
             - controller
             - --id=$(POD_NAME)

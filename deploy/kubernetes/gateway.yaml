@@ -12,7 +12,7 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 60
-      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -21,6 +21,7 @@ spec:
       containers:
         - name: gateway
           image: modelpool
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args:
             - gateway
             - --id=$(POD_NAME)

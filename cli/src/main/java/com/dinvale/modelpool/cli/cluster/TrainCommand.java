@@ -121,7 +121,10 @@ public final class TrainCommand implements Callable<Integer> {
                     .sendRequest("PUT", "/v1/pool?prune=true", "{\"models\": []}")
                     .requireSuccess();
             cluster.getProcesses().terminateNode("worker-0");
-            Polling.waitUntil(CACHE_WRITE_TIMEOUT, () -> "the worker in " + directory + " to write its cache", () -> !cluster.getProcesses().isRunning("worker-0"));
+            Polling.waitUntil(
+                    CACHE_WRITE_TIMEOUT,
+                    () -> "the worker in " + directory + " to write its cache",
+                    () -> !cluster.getProcesses().isRunning("worker-0"));
         }
     }
 }

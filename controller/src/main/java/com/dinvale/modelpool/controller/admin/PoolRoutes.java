@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.controller.admin;
 
-import java.nio.charset.StandardCharsets;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -17,6 +16,7 @@ import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
 import com.dinvale.modelpool.transport.NodeLoop;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +71,8 @@ public final class PoolRoutes {
     /** Parses a pool and looks its digest up, so that the first change loads no classes and opens no connection to the store. */
     public void warmUp() {
         String digest = Digests.formatDigest(new byte[32]);
-        String pool = "{\"models\":[{\"name\":\"a\",\"approved_digests\":[\"" + digest + "\"],\"quota\":{\"rate\":1}}]}";
+        String pool =
+                "{\"models\":[{\"name\":\"a\",\"approved_digests\":[\"" + digest + "\"],\"quota\":{\"rate\":1}}]}";
         CompletableFuture.supplyAsync(() -> PoolFile.parseJson(pool.getBytes(StandardCharsets.UTF_8)), executor)
                 .thenCompose(_ -> store.findArtifacts(List.of(digest)));
     }
