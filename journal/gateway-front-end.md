@@ -90,3 +90,4 @@ Large raw tensors are never made contiguous: the body is a list of 64 KiB chunks
 
 Not tried: writing a reply's three HTTP/2 frames as one buffer outside Netty's flow controller (the profile suggests 2 µs),
 io_uring, and HTTP/2 on the REST port, which is the only way for REST to batch system calls.
+[gateway-cpu.md](gateway-cpu.md) tries all three.

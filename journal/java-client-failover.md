@@ -29,4 +29,4 @@ with 16 slots each, four gateways. Two pauses, one kill and one restart lost non
 over the run, and 87, 66 and 73 ms in the seconds of the three faults.
 
 In the same run, a new client process that went from nothing to 3,000 requests/s missed 190 deadlines in its first
-second, before the measured interval. The client loads its protobuf classes in `build()`, but has no warm-up of its own.
+second, before the measured interval. The client had no warm-up then; see [java-client-start.md](java-client-start.md).

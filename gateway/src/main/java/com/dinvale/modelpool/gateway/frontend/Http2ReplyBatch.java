@@ -19,9 +19,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the small replies of one loop iteration into one buffer with one promise. Netty's encoder takes six buffers and
- * nine promises for each (journal/gateway-cpu.md). The batch shares the codec's HPACK table and windows, and precedes it
- * in the pipeline, so that all frames leave in the order of their encoding.
+ * Encodes the small replies of one loop iteration into one buffer with one promise. Netty's encoder takes several
+ * buffers and promises for each (journal/gateway-cpu.md). The batch shares the codec's HPACK table and windows, and
+ * precedes it in the pipeline, so that all frames leave in the order of their encoding.
  */
 final class Http2ReplyBatch extends ChannelOutboundHandlerAdapter {
     /** Every client accepts frames of this size. */

@@ -77,6 +77,20 @@ class ClientKeysTest {
         assertThat(fixture.admissionCount).hasValue(httpStatus == 200 ? 2 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"Bearer one, echo, 200", "Bearer one, hold, 403", "Bearer wrong, echo, 401", "one, echo, 401"})
+    void checksRestOverHttp2(String authorization, String model, String httpStatus) throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            String path = "/v2/models/" + model;
+            byte[] body = RestProtocolTest.BODY.getBytes(UTF_8);
+            int inferenceId = client.sendBody(path + "/infer", body, "authorization", authorization);
+            int metadataId = client.sendBody(path, new byte[0], ":method", "GET", "authorization", authorization);
+            assertThat(client.readResponse(inferenceId).trailers()).containsEntry(":status", httpStatus);
+            assertThat(client.readResponse(metadataId).trailers()).containsEntry(":status", httpStatus);
+        }
+        assertThat(fixture.admissionCount).hasValue(httpStatus.equals("200") ? 1 : 0);
+    }
+
     @Test
     void onlyHealthNeedsNoKey() throws IOException {
         assertThat(fixture.send(fixture.createRequest("/v2/health/ready")).statusCode())
