@@ -1,0 +1,57 @@
+# Recovery: the planner's share of the delay
+
+## Problem
+
+A reserve that has lost a quarter should be whole in 5 s, and took 5.7 to 6.2 s in dense `month-end` and 8 to 9 s in the storms.
+Invoices were also late after a storm. Which part of that is the planner's?
+
+## Timelines
+
+From the status samples of runs at scale 0.1 (066fe53, seed 1, a shared machine), in seconds after the fault:
+
+| Step | Killed | Paused or partitioned | Restarted, with its disk | Restarted, empty |
+|---|---|---|---|---|
+| The new worker process has registered | | | 3.3 to 5.2 | 3.1 to 4.5 |
+| The replica is assigned | 0.4 to 0.5 | 1.2 to 1.4 | In the same sample | In the same sample |
+| Fetched, process started | + 0.4 | + 0.5 | + 0.3 | + 1.9 |
+| Loaded | + 3.0 | + 3.0 | + 3.0 | + 3.0 |
+
+In a storm the planner waits only for the links to close and then 100 ms. In virtual time at 400 workers, the reserve is whole after 3.6 s, and the storm causes
+176 loads: 169 lost pinned replicas and 7 for demand. The rest of the delay on real processes is the CPU time of process starts.
+
+| Change | Gain |
+|---|---|
+| A worker's first report makes every model without room search again | Up to 200 ms per restarted worker, which was the retry period (by construction) |
+| A gateway's ejection dates the start of a silence, which a heartbeat period of 250 ms blurs; the limit is 1.3 s instead of 1.35 s | 4.9 to 4.7 s in virtual time. A pause of 1 s still starts no load |
+| `bench` samples every 100 ms for 6 s after a fault, not 2 s | None: the figure was up to 0.5 s too high |
+
+At scale 0.1, the reserve of `month-end` was then whole after 4.75 to 4.97 s (five runs; 5.2 s before, with the coarser samples).
+
+Not built:
+
+- **Loading after 0.6 s of silence** would gain 0.5 s, and turn every pause of 1 s into 40 loads.
+- **Copying critical artifacts to idle disks in advance.** The process starts during the fetch, so a cached load was only 0.15 s faster here.
+  It would matter on slow links, where standby replicas are the better remedy.
+
+## Workers that only the leader reaches
+
+Such a worker kept its replicas, and the reserve was short without any alert. Gateways now list the workers to which they have no link.
+
+| Option | Verdict |
+|---|---|
+| Treat it as cordoned | Evicts its idle replicas, so a fault at the gateways would empty the pool |
+| Treat it as lost | Chosen. Nothing is evicted, the metrics show it, and its return is handled like that of a paused worker |
+| Require all gateways to agree | One gateway that never sends to the worker delays the decision. A majority suffices |
+
+If it applies to most workers, the fault is at the gateways, and the planner ignores it.
+
+## The longest round
+
+One search placed a whole reserve, 1,600 replicas at 4,000 workers, before the code was compiled. A round now places 50 replicas at first and at most 500,
+and no lower priority goes ahead of an interrupted search. It also starts no search after 25 ms, which virtual time does not exercise.
+`benchmarks/placement/run.sh rounds 10 600 2` on an idle machine, longest round in ms:
+
+| Commit | Start | Surge | Loss of 400 workers | Rollout |
+|---|---|---|---|---|
+| 54bf53e, two runs | 89, 91 | 40, 35 | 39, 53 | 18, 19 |
+| 5cd75c5, one run | 40 | 33 | 39 | 30 |
