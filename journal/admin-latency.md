@@ -34,6 +34,23 @@ A cache fits one JDK build, so the archive cannot ship it. The first client comm
 
 The leader's first lookup in the store loaded a whole HTTP and TLS client, so a new leader now makes one at once.
 
+## At full size
+
+`python3 benchmarks/admin/run.py --tls`: 400 workers, 2,000 models, 1,200 replicas, no inference traffic. One run of each commit, with the range of 5 repeats in seconds. The machine was 65 to 85% busy on average, builds included.
+
+| | b9a333d | bd377eb, with the leader's first lookup |
+|---|---|---|
+| `apply`, 2,000 new digests, once | **1.86** | **1.78** |
+| `apply`, one line | 1.06 to 1.28 | 1.21 to **1.56** |
+| `status` while the replicas load | 0.92 to **1.95** | 0.80 to 1.23 |
+| `status` | 0.70 to 1.02 | 0.93 to 1.21 |
+| `describe` | 0.71 to 0.82 | 0.79 to 0.92 |
+| `apply`, one line, while 32 callers poll the whole status | 1.07 to 1.34 | 1.20 to 1.47 |
+| `status` meanwhile | 1.27 to 1.48 | 1.13 to **1.60** |
+| The leader meanwhile: cores, replies/s | 1.78, 123 | 1.99, 127 |
+
+The first `apply` still misses the goal, and the early lookup gained no more than the noise. It takes 1.8 s with one worker too, against 1.26 s for an unchanged file, so the rest is probably the store's 2,000 lookups and the controllers' cold code rather than the number of workers. The leader's CPU use was not profiled; each poll opens a new TLS connection, and handshakes are not paced.
+
 ## `train`
 
 It had failed once for an unknown reason. Eight runs at the lowest priority all succeeded, but one took 168 s, and the worker had 90 s to exit and assemble its cache; that is now 10 minutes. Its nodes and its `apply` also took `MODELPOOL_CONTROLLERS` and other options from the environment, which would have sent the training pool to the user's cluster. Neither is proven to be the cause of that failure.
