@@ -32,3 +32,7 @@ A dash means that the ready replicas never fell below the reserve, because stand
 
 I expected priorities to matter without peer transfer, where 34 invoice fetches and four receipt fetches share the store. They do not. A critical fetch skips
 the leader's queue, but every other fetch leaves that queue after 2 s too. The likely cause, not verified, is that the store then treats all reads alike.
+
+The third run of `reload-storm` without peer transfer never started: with 68 fetches on the capped store, 274 failed with "the store failed: no reply",
+and the pinned replicas were not ready in time. The other two needed 274 and 307 s to start, where the store's bandwidth allows about 100 s.
+So the rows without peer transfer may include such timeouts, and overstate its gain. This defect of `--transfer store` is open.
