@@ -82,10 +82,16 @@ Refusals meet their goal over HTTP/2. Results miss theirs by 6 to 8% at the medi
 HTTP/1.1. The gateway needs less CPU than HAProxy only for gRPC at 20,000/s and above.
 
 A flood of 256 uploads of 4 MiB beside 12,288 small streams took a gateway to 586 MiB of resident memory (one run of 10 s).
-All of those uploads were refused. That is an open weakness, in 54bf53e too: the `ReadScheduler` gives an upload the same
-number of reads as a flooding connection, whose reads cost far more. Beside 64 connections of refusals for another model,
-eight concurrent 4 MiB requests took 1.2 s each (54bf53e: 1.5 s), and of 128 none was served. Turns measured in time should
-fix it, but must be checked against the latency of critical models.
+All of those uploads were refused. The `ReadScheduler` had one queue, so an upload got a few reads and then waited for every
+flooding connection, whose reads cost far more. Uploads now have a queue of their own. `run.py uploads`, both versions at the same
+time on different CPUs of a busy machine, three runs each, beside 64 connections of refusals:
+
+| | One queue | **Two queues** |
+|---|---|---|
+| Eight concurrent 4 MiB requests, p50 | 905, 851, 806 ms | 239, 238, 219 ms |
+| Critical model, p50 | 3.9, 3.4, 3.3 ms | 4.6, 4.2, 4.0 ms |
+| Critical model, p99 | 13.4, 11.0, 7.9 ms | 14.7, 13.7, 13.7 ms |
+| Refusals/s | 108,000 to 125,000 | 76,000 to 89,000 |
 
 ## TLS
 

@@ -259,6 +259,23 @@ class Benchmark:
                 if repeat_index > 0:
                     print(f"critical beside {description:30}{rate:>9}: {measurement}", flush=True)
 
+    def measure_uploads(self, gateway: Server) -> None:
+        """Time 4 MiB requests and a critical model, both beside a flood of refusals."""
+        loads = {
+            "refusals": (Load("grpc", "refused", in_flight=4096, grpc_connections=64), self.load_cpus),
+            "uploads": (Load("grpc", "served", 4 << 20, 8), self.other_cpus),
+            "critical": (Load("grpc", "critical", in_flight=4, rate=500, grpc_connections=1), self.other_cpus),
+        }
+        for repeat_index in range(self.repeat_count + 1):
+            with ThreadPoolExecutor() as threads:
+                runs = {
+                    name: threads.submit(run_load, gateway, load, self.seconds, cpus)
+                    for name, (load, cpus) in loads.items()
+                }
+            for name, run in runs.items():
+                if repeat_index > 0:
+                    print(f"{name:10}{run.result()}", flush=True)
+
 
 def main() -> None:
     """Run the comparisons that the command line names."""
@@ -266,7 +283,7 @@ def main() -> None:
     parser.add_argument(
         "comparisons",
         nargs="+",
-        choices=("frontends", "saturated", "paced", "sizes", "interference", "tls", "start", "client-start"),
+        choices=("frontends", "saturated", "paced", "sizes", "interference", "uploads", "tls", "start", "client-start"),
     )
     parser.add_argument("--first-cpu", type=int, default=0, help="lowest CPU to use")
     parser.add_argument("--seconds", type=float, default=3, help="length of one run")
@@ -291,6 +308,8 @@ def main() -> None:
         haproxy = {"haproxy": benchmark.start_haproxy()} if {"saturated", "paced"} & set(arguments.comparisons) else {}
         if "interference" in arguments.comparisons:
             benchmark.measure_interference(gateway["gateway"])
+        if "uploads" in arguments.comparisons:
+            benchmark.measure_uploads(gateway["gateway"])
         if "saturated" in arguments.comparisons:
             benchmark.compare_servers(gateway | haproxy, saturated)
         if "paced" in arguments.comparisons:

@@ -23,7 +23,8 @@ final class ClientConnection {
     private final LongConsumer timeoutCheck;
     private final Runnable drainAction;
     private long criticalUntilNanos;
-    private boolean lowPriorityRead;
+    private boolean refusalRead;
+    private boolean uploadRead;
     private boolean throttled;
     private boolean blocked;
 
@@ -46,9 +47,14 @@ final class ClientConnection {
         drainAction.run();
     }
 
-    /** If {@code lowPriority}, the current read holds a request that was refused, or part of a large body. */
-    void recordLowPriorityRead(boolean lowPriority) {
-        lowPriorityRead |= lowPriority;
+    /** If {@code refused}, the current read holds a request that was refused, or data that is discarded. */
+    void recordRefusalRead(boolean refused) {
+        refusalRead |= refused;
+    }
+
+    /** If {@code large}, the current read holds part of a large body. */
+    void recordUploadRead(boolean large) {
+        uploadRead |= large;
     }
 
     /** A small request for a critical model was admitted, which exempts the connection from throttling. */
@@ -57,11 +63,13 @@ final class ClientConnection {
     }
 
     void finishRead() {
-        if (lowPriorityRead) {
-            lowPriorityRead = false;
+        if (refusalRead || uploadRead) {
+            boolean upload = !refusalRead;
+            refusalRead = false;
+            uploadRead = false;
             long nowNanos = state.loop.getNanos();
             if (!throttled && nowNanos - criticalUntilNanos >= 0) {
-                state.readScheduler.recordRead(this, nowNanos);
+                state.readScheduler.recordRead(this, upload, nowNanos);
             }
         }
     }

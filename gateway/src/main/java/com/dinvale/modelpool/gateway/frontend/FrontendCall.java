@@ -106,7 +106,8 @@ abstract class FrontendCall implements InferenceCall {
     /** Copies {@code data}. */
     final void appendBody(ByteBuf data) {
         int receivedBytes = body.getReceivedBytes() + data.readableBytes();
-        connection.recordLowPriorityRead(phase != Phase.RECEIVING || receivedBytes > Limits.INLINE_BYTES);
+        connection.recordRefusalRead(phase != Phase.RECEIVING);
+        connection.recordUploadRead(receivedBytes > Limits.INLINE_BYTES);
         if (phase != Phase.RECEIVING || !data.isReadable()) {
             return;
         }
@@ -272,7 +273,7 @@ abstract class FrontendCall implements InferenceCall {
         if (hasReplied()) {
             return;
         }
-        connection.recordLowPriorityRead(failure.reason().getOutcome() != Outcome.FALLBACK);
+        connection.recordRefusalRead(failure.reason().getOutcome() != Outcome.FALLBACK);
         phase = Phase.WRITING;
         releaseMemory();
         writeFailure(

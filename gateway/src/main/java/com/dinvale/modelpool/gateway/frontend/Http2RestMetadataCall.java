@@ -40,7 +40,7 @@ final class Http2RestMetadataCall implements StreamCall {
 
     @Override
     public void readData(ByteBuf data, boolean endOfStream) {
-        connection.getClient().recordLowPriorityRead(data.isReadable());
+        connection.getClient().recordRefusalRead(data.isReadable());
     }
 
     @Override

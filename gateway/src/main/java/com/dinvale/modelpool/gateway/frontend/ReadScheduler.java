@@ -8,6 +8,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps loop iterations short under a flood. Connections whose reads bring refusals or large bodies share a time budget
  * per iteration; beyond it they stop reading and resume in turn. Other connections are read in every iteration.
+ *
+ * <p>Uploads wait in a queue of their own: one needs many reads, and must not wait for every flooding connection each time.
  */
 final class ReadScheduler {
     private static final long ITERATION_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -17,7 +19,8 @@ final class ReadScheduler {
     private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;
-    private final Queue<ClientConnection> throttled = new ArrayDeque<>();
+    private final Queue<ClientConnection> throttledFloods = new ArrayDeque<>();
+    private final Queue<ClientConnection> throttledUploads = new ArrayDeque<>();
     private final Runnable endTask = this::endIteration;
     private boolean endScheduled;
     private boolean timing;
@@ -31,7 +34,8 @@ final class ReadScheduler {
     }
 
     /** Accounts for a low-priority read of {@code connection} that ended at {@code nowNanos}. */
-    void recordRead(ClientConnection connection, long nowNanos) {
+    void recordRead(ClientConnection connection, boolean upload, long nowNanos) {
+        Queue<ClientConnection> throttled = upload ? throttledUploads : throttledFloods;
         if (!timing) {
             timing = true;
             firstReadNanos = nowNanos;
@@ -52,15 +56,20 @@ final class ReadScheduler {
 
     private void endIteration() {
         resumeCount = overBudget ? Math.max(1, resumeCount / 2) : Math.min(resumeCount + 1, MAX_RESUME_COUNT);
-        for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
-            throttled.remove().setThrottled(false);
-        }
+        resumeConnections(throttledFloods);
+        resumeConnections(throttledUploads);
         timing = false;
         overBudget = false;
-        endScheduled = !throttled.isEmpty();
+        endScheduled = !throttledFloods.isEmpty() || !throttledUploads.isEmpty();
         if (endScheduled) {
             // A scheduled task, unlike an executed one, runs after the next poll of the sockets.
             loop.schedule(0, endTask);
+        }
+    }
+
+    private void resumeConnections(Queue<ClientConnection> throttled) {
+        for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
+            throttled.remove().setThrottled(false);
         }
     }
 

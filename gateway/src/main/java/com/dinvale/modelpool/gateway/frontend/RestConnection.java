@@ -136,7 +136,7 @@ final class RestConnection extends HttpRequestDecoder {
             if (call != null) {
                 call.appendBody(content.content());
             } else {
-                client.recordLowPriorityRead(content.content().isReadable());
+                client.recordRefusalRead(content.content().isReadable());
             }
             if (!receiving && call != null) {
                 call.finishBody();

@@ -53,7 +53,7 @@ final class StreamRouter {
         }
         if (state.openStreamCount > MAX_STREAMS && connection.connection().numActiveStreams() > GUARANTEED_STREAMS) {
             state.bufferRefusalCount++;
-            connection.getClient().recordLowPriorityRead(true);
+            connection.getClient().recordRefusalRead(true);
             writeFailure(
                     stream,
                     rest,
