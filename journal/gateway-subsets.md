@@ -50,3 +50,17 @@ On a quiet network, start-or-refuse looked the same with 40 gateways as with 4. 
 | 10 | 51 / 78 / 60 | 85 / 130 / 116 | |
 
 I first chose 4, before I had run the last column. A large spread makes one very busy gateway try slots that it believes to be taken before distant idle ones. The spread is multiplied by 1 - 4 / gateways, so nothing changes with four. Strong skew among 40 gateways still costs 1.4 attempts per receipt.
+
+## Garbage collection and bursts
+
+On real machines (real-machines.md, commit 7ac9930), a gateway's young collections took 13 ms at the median with 4,000 workers and 5 ms with 400. During the surge they took 29 ms and 2.5% of the time, against 6 ms and 0.4%. Each replica table retained 3 KB, so the surge promoted 30 MB and one policy revision 13 MB. The steady part is probably the card scan: every used link dirties a few cards of the old generation.
+
+Three gateways side by side on one busy machine, with 3,800 workers in one process, 602 models and 1,900 REST requests/s each; one run, 4 s for each row. Cells: p99 of a 20 ms model / longest pause, in ms.
+
+| | Before | Tables share strings and signatures; a revision revisits only changed approvals | Also ZGC with 512 MiB |
+|---|---|---|---|
+| Steady | 24 to 28 / 13 | 24 to 26 / 10 to 16 | 23 / below 1 |
+| A quota change | 78 / 74 | 53 / 23 | 49 / below 1 |
+| 190 workers killed (the last two also delay the first redial) | 49 / 16 | 38 / 17 | 32 / below 1 |
+
+ZGC cost 13% more CPU time over all rows. A profile of the quota change and of the kill showed no dominant frame; dials were the largest at a tenth of the samples.

@@ -60,6 +60,37 @@ Run 1's figures lack 19 gateway hosts' resource samples, but no attempt. The 400
 - **The harness stalled the leader.** In run 1, 240 hosts each read the 2.9 MB status (0.16 s each) within 13 s to choose victims. That coincided with two elections and controllers of 1.6 GiB. The first guess was garbage collection, but a leader's live heap is under 80 MB. In run 2 the hosts' samples differed, so 411 workers failed instead of 400. The first host now serves one sample, and run 3 had no election and controllers of 334 MiB. The leader still does not limit concurrent status requests.
 - **Planning** averaged 3.8 ms a round, but the longest round while the first replicas were being placed took 233 ms (goal 100). A leader failover at this size was not timed.
 
+## 10x tier with excerpts, subsets and partial loans
+
+`modelpool host benchmarks/scale/month-end-failover.json --compute wait --size-scale 1/256`: the 80 s of `month-end`, then a quota change, and a kill of the leader at 90 s. Gateways have 6 cores, a generator serves two gateways, and 32 workers share 4 cores. The changes are in policy-distribution.md, gateway-subsets.md and quota-aggregation.md; they were not run separately on these machines.
+
+| Commit 7ac9930, one run each | 4,000 workers | 400 workers, on other hosts |
+|---|---|---|
+| Violated | None | None |
+| Receipt p50 / p99 in the first 80 s | 37 / **98 ms** | 35 / 50 ms |
+| Receipts in time, first 80 s | 99.85% | 99.99% |
+| Invoice goodput, 28 to 62 s | 52,020/s (98% of the bound) | 5,222/s |
+| Gateway CPU per request | 227 µs (1.24x) | 184 µs |
+| Dispatches refused by workers | Under 1% (three gateways sampled) | 0.2% (one) |
+| Leader, mean / peak cores | 0.69 / 1.97 | 0.28 / 1.49 |
+| First policy: acknowledged / on every worker | 1.7 / 4.0 s | 1.1 / 1.7 s |
+| Quota change under load | 0.5 / 1.4 s | 0.1 / 0.4 s |
+| From the leader's kill: elected / planning | 0.9 / 3.8 s | 0.4 / 1.6 s |
+| Replica changes in the 15 s after that | 18 of 11,400 | 0 |
+
+Times on every worker count from the request, and are upper bounds from status samples.
+
+**The miss on p99 is mostly the hosts'.** The gateways' own p99 ranged from 54 to 242 ms, and followed the CPU time that the hypervisor took from their VMs (correlation 0.80). The five that lost over 0.8 cores had 81 to 242 ms. Sixteen that lost 0.2 cores or less had 62 ms together, which is still 11 ms above the small pool. Of that, young collections are the part that the product controls (gateway-subsets.md).
+
 ## What would break at 40,000 workers
 
-On paper: the mesh would have 16 million connections, and 40,000 on each gateway; one gateway would aggregate a quota for 400; a status would be 29 MB; and a whole policy would take the leader's link for minutes. Run 3 suggests that the gateway's cost already grows with the mesh. Cells of about 1,000 workers, each with its own gateways and planner and a share of every quota, would bound all four.
+On paper, with 400 gateways and 6,000 models, in this order:
+
+| Limit | At 4,000 (measured) | At 40,000 |
+|---|---|---|
+| The set of gateways | 40 | It is limited to 256. Heartbeats between 400 would be 4,000/s each way at each, more than its requests. |
+| The leader's one loop | 0.7 cores, 16,000 heartbeats/s; 3 s to hear every worker after an election | 7 cores; 30 s, which is beyond the planner's 15 s limit on discovery |
+| A gateway's links | 4,000, with 85 MB of heap; 6,000 tables in a surge and 4,000 for each revision | 40,000 links exceed its 288 MiB heap, and each revision sends 16 million tables |
+| The status | 2.9 MB | 29 MB |
+
+Excerpts and subsets would still hold. Cells of about 4,000 workers, each with its own gateways, its own planner and a share of every quota, would bound all four.
