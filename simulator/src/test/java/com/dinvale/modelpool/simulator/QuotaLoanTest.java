@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.*;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,11 +57,15 @@ class QuotaLoanTest {
                 .orElseThrow();
     }
 
-    private long countMessages() {
+    private long sumOverGateways(ToLongFunction<QuotaManager> counter) {
         return world.gateways.stream()
                 .map(GatewayNode::getQuotas)
-                .mapToLong(QuotaManager::getSentEntryCount)
+                .mapToLong(counter)
                 .sum();
+    }
+
+    private long countMessages() {
+        return sumOverGateways(QuotaManager::getSentEntryCount);
     }
 
     @ParameterizedTest
@@ -110,6 +115,24 @@ class QuotaLoanTest {
         }
 
         assertThat(100.0 * (refusedCount - centralRefusedCount) / offeredCount).isLessThan(0.1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void rivalAggregatorsMergeAfterAPartition(int isolatedIndex) {
+        startPool(4, 300_000, 1, 2000);
+        startTraffic(MODEL, 20_000, () -> world.selectRandom(world.gateways));
+        GatewayNode isolated = world.gateways.get(isolatedIndex);
+        world.gateways.forEach(peer -> world.network.changeBlock(isolated, peer, 1));
+        world.time.advanceBy(300 * MILLISECOND);
+        world.gateways.forEach(peer -> world.network.changeBlock(isolated, peer, -1));
+        world.time.advanceBy(3 * SECOND);
+        long waitedCount = sumOverGateways(QuotaManager::getWaitedRequestCount);
+
+        measureRefusals(2);
+        assertThat(sumOverGateways(QuotaManager::getAggregatedModelCount)).isEqualTo(1);
+        assertThat(sumOverGateways(QuotaManager::getWaitedRequestCount) - waitedCount)
+                .isLessThan(offeredCount / 100);
     }
 
     @ParameterizedTest

@@ -21,6 +21,12 @@ final class ModelQuota {
 
     private @Nullable ShareLoan loan;
     private boolean closed;
+
+    /** Answered when {@link #aggregate} has closed; otherwise the next request would start a new rival at once. */
+    private @Nullable RivalRequest rivalRequest;
+
+    private record RivalRequest(PeerSession peer, ShareRequest request) {}
+
     private double share;
 
     ModelQuota(QuotaManager manager, ModelPolicy policy, boolean startFull, long nowNanos) {
@@ -171,8 +177,10 @@ final class ModelQuota {
 
     private void onShareRequest(PeerSession peer, ShareRequest request, long nowNanos) {
         if (aggregate != null) {
-            aggregate.onRivalAggregator(QuotaManager.computeRank(getName(), peer.gatewayId)
-                    > QuotaManager.computeRank(getName(), manager.getGatewayId()));
+            boolean hasHigherRank = QuotaManager.computeRank(getName(), peer.gatewayId)
+                    > QuotaManager.computeRank(getName(), manager.getGatewayId());
+            rivalRequest = hasHigherRank ? new RivalRequest(peer, request) : rivalRequest;
+            aggregate.onRivalAggregator(hasHigherRank, nowNanos);
             return;
         }
         if (loan != null && !loan.aggregator.equals(peer)) {
@@ -250,6 +258,11 @@ final class ModelQuota {
         if (aggregate != null && !aggregate.maintainLoans(nowNanos)) {
             aggregate = null;
             updateShare(nowNanos);
+            RivalRequest rival = rivalRequest;
+            rivalRequest = null;
+            if (rival != null && rival.peer().isInContact(nowNanos)) {
+                onShareRequest(rival.peer(), rival.request(), nowNanos);
+            }
         }
         return aggregate != null;
     }

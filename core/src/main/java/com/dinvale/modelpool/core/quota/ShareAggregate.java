@@ -78,9 +78,10 @@ final class ShareAggregate {
         }
     }
 
-    void onRivalAggregator(boolean hasHigherRank) {
+    void onRivalAggregator(boolean hasHigherRank, long nowNanos) {
         if (hasHigherRank) {
             startClosing();
+            finishCollection(nowNanos);
         } else {
             loans.discardAnswers();
         }
