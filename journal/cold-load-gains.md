@@ -35,4 +35,7 @@ the leader's queue, but every other fetch leaves that queue after 2 s too. The l
 
 The third run of `reload-storm` without peer transfer never started: with 68 fetches on the capped store, 274 failed with "the store failed: no reply",
 and the pinned replicas were not ready in time. The other two needed 274 and 307 s to start, where the store's bandwidth allows about 100 s.
-So the rows without peer transfer may include such timeouts, and overstate its gain. This defect of `--transfer store` is open.
+So the rows without peer transfer may include such timeouts, and overstate its gain.
+
+The store sent 1 MiB per turn whatever its cap, so at 3.9 MB/s each of 136 connections waited 35 s for its next bytes, and the
+timeout is 10 s. A turn now lasts 4 ms. The same run then reached its warm-up within two minutes, without a timeout (one run).

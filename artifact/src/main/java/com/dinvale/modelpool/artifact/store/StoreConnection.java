@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreConnection extends ChannelInboundHandlerAdapter {
     private static final int IDLE_TIMEOUT_SECONDS = 60;
-    private static final int SLICE_BYTES = 1 << 20;
+
     private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{0,18})");
     private static final Object CLOSED = new Object();
     private static final Object READ_COMPLETE = new Object();
@@ -212,8 +212,9 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
     private void sendSlices(String digest, FileChannel file, long start, long end)
             throws ClosedChannelException, InterruptedException {
         LongAdder sentBytes = routes.getSentCounter(digest);
-        for (long offset = start; offset < end; offset += SLICE_BYTES) {
-            int length = (int) Math.min(SLICE_BYTES, end - offset);
+        int sliceBytes = routes.getSliceBytes();
+        for (long offset = start; offset < end; offset += sliceBytes) {
+            int length = (int) Math.min(sliceBytes, end - offset);
             TimeUnit.NANOSECONDS.sleep(routes.reserveBytes(length));
             sentBytes.add(length);
             writeMessage(createSlice(digest, file, offset, length));

@@ -33,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What the store's connections share: access control, the bandwidth cap, and the routes without a streamed body. */
 public final class StoreRoutes {
+    private static final int MAX_SLICE_BYTES = 1 << 20;
     public static final String ARTIFACTS_PATH = "/v1/artifacts";
     static final String GRANTS_PATH = "/v1/grants";
     /** As many as fit the request line. */
@@ -70,6 +71,10 @@ public final class StoreRoutes {
 
     StoreDirectory getDirectory() {
         return directory;
+    }
+
+    int getSliceBytes() {
+        return cap.getTurnBytes(MAX_SLICE_BYTES);
     }
 
     synchronized long reserveBytes(long byteCount) {

@@ -6,6 +6,8 @@ public final class BandwidthCap {
     public static final long BURST_NANOS = 20_000_000;
 
     private static final long MAX_CATCH_UP_NANOS = 500_000_000;
+    private static final long TURN_NANOS = 4_000_000;
+    private static final int MIN_TURN_BYTES = 1024;
 
     private final double nanosPerByte;
     private long paidUntilNanos;
@@ -14,6 +16,14 @@ public final class BandwidthCap {
     public BandwidthCap(long bytesPerSecond, long nowNanos) {
         nanosPerByte = bytesPerSecond == 0 ? 0 : 1e9 / bytesPerSecond;
         paidUntilNanos = nowNanos;
+    }
+
+    /**
+     * Returns how many bytes, up to {@code maxBytes}, a transfer should reserve at a time. Transfers take turns, and a turn
+     * is so short that each of thousands sends something before its receiver times out.
+     */
+    public int getTurnBytes(int maxBytes) {
+        return (int) Math.min(maxBytes, Math.max(MIN_TURN_BYTES, TURN_NANOS / nanosPerByte));
     }
 
     /** Reserves link time for {@code byteCount}, and returns how long the caller must wait before it transfers them. */

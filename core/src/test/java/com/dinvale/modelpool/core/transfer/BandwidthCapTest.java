@@ -38,4 +38,16 @@ class BandwidthCapTest {
             }
         }
     }
+
+    @Test
+    void givesEachOfAThousandTransfersATurnWithinFiveSeconds() {
+        BandwidthCap cap = new BandwidthCap(4_000_000, 0);
+        long lastWaitNanos = 0;
+        for (int index = 0; index < 1000; index++) {
+            lastWaitNanos = cap.reserveBytes(cap.getTurnBytes(1 << 20), 0);
+        }
+
+        assertThat(lastWaitNanos).isBetween(1L, 5_000_000_000L);
+        assertThat(new BandwidthCap(0, 0).getTurnBytes(1 << 20)).isEqualTo(1 << 20);
+    }
 }
