@@ -21,7 +21,7 @@ For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with 
 - Priority alone removes most of the interference. What remains at p50 is nice 10's share of a contended CPU, a tenth.
 - Affinity removes that too. It costs the other models the idle quarter of the exclusive CPU, which is what "never lent" means.
 - I expected the longer slice (Linux 6.12 lets a waking thread with a shorter slice preempt) to match `SCHED_IDLE`. It gained about 1 ms, which is near the noise. It stays because it is a field of the same system call.
-- `SCHED_IDLE` is best by 1 to 3 ms, but any other busy process then starves every non-critical model: a loader in that class hashed 4 MB/s on a busy core. That is a bad default for a laptop or a CI machine, so it is `--cpu-isolation idle`.
+- `SCHED_IDLE` is best by 1 to 3 ms, but any other busy process then starves every non-critical model: a loader in that class hashed 4 MB/s on a busy core. That is a bad default for a laptop or a CI machine, so `auto` takes it only for a worker that has a scheduling group of its own (below).
 
 ## On a cluster
 
@@ -36,6 +36,31 @@ For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with 
 | With 3 s of `load_ms`, against the limit of 4.7 s | 7.1 to 7.4 s, or 1.51 to 1.57 times; the goal of 1.5 is missed |
 
 Receiving, hashing, writing and forwarding 2 GiB share one CPU, on which hashing alone takes 1.3 to 1.6 s. Lending the exclusive CPU to the load would shorten it, at the receipts' expense.
+
+## Other sessions and kernel threads
+
+The full tier's receipt p99 was about 100 ms during transfers and 74 ms with both cores busy. The measurements above had no competitor outside the worker's session, and those machines have several: the tunnel process, the kernel threads that feed it, and a memory monitor. Linux divides a CPU between sessions first, so a receipt got half of its CPU against any of them, whatever its nice value.
+
+The rig was 20 two-core VMs under `modelpool host`, with the scheduling of the running processes changed every 7 to 17 s. A cell is the median over those seconds of each second's receipt p99, and after the slash the time that a receipt's thread waited for its CPU as a share of the time that it ran (`schedstat`). One pass each unless a cell has several values.
+
+| Mechanism | Both cores busy, 8 replicas | The same with [huge pages](huge-pages.md), 14 replicas | During 2 GiB transfers, 14 replicas |
+|---|---|---|---|
+| Nice 10 (the old default) | 75 ms / 6 to 15% | 47, 52 ms / 4% | |
+| `SCHED_IDLE` | 62 ms / 3 to 7% | 50, 49 ms / 2% | 84, 77, 117 ms / 22 to 61% |
+| Nice 10, raised session and critical threads | 60 ms / 3 to 7% | 50 ms / 3% | |
+| `SCHED_IDLE`, raised session and critical threads (**chosen**) | 53 ms / 2 to 5% | 48 ms / 2% | 57, 63, 113 ms / 4 to 13% |
+| `SCHED_FIFO` for the receipt's thread | 71 ms / 0 | | |
+| The same with `SCHED_IDLE`; and with the event loop in `SCHED_FIFO` too | 68; 67 ms / 0 | | |
+| `SCHED_IDLE`, event loop bound to the shared CPU | 68 ms / 4 to 7% | | |
+
+The first two columns are not comparable: 8 replicas at 150 requests/s also queue. The 113 and 117 ms are the first seconds after the rig deleted a 2 GiB file and killed its process to force a fetch; a real surge on the same rig began with 58 to 63 ms.
+
+- **With huge pages, the session's weight is what counts, and only during transfers.** The network path then needs about 0.7 of a CPU. Fetches were no slower with the higher weight (15 to 27 s in both orders).
+- **Real-time priority was a wrong guess.** The receipt never waits, but the kernel still wakes the event loop on its CPU, which then waited ten times as long as it ran. Raising the loop too did not help, probably because the tunnel then waits in the same way.
+- **Smaller receive buffers** on the four swarm connections shorten the queue that requests share. Against automatic sizing (55 to 62 ms, fetches of 16 to 25 s), 512 KiB changed nothing, 128 KiB gave 52 to 58 ms and 21 to 38 s, and 64 KiB gave no gain and 25 to 41 s. A fixed size would also cap a fast link, so it was not kept. Pacing by CPU pressure was not built: the tier's scale-out goal leaves only a quarter of slack.
+- **A slow processor does not stretch the synthetic 30 ms**, which is thread CPU time: the median was 30.2 to 31.9 ms on every VM. A real model would differ.
+
+The worker changes only a session that it leads, because the weight belongs to every process in it, and only while it has an exclusive slot. A raised weight needs `CAP_SYS_NICE`; without it, the service manager must set the cgroup's weight. That path was not measured.
 
 ## Decisions
 

@@ -128,7 +128,7 @@ final class CacheEntry {
         writtenChunks.set(index);
         List<Subscriber> current = List.copyOf(subscribers);
         for (int position = 0; position < current.size(); position++) {
-            current.get(position).onChunk(index, !fromStore || complete || position == index % current.size());
+            current.get(position).onChunk(index, !fromStore || complete || position == index / 2 % current.size());
         }
     }
 

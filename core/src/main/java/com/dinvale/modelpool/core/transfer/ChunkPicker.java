@@ -11,6 +11,8 @@ public final class ChunkPicker {
 
     private final int chunkCount;
     private final BitSet unassigned = new BitSet();
+    /** The other halves of the aligned pairs of which {@link #pickRare} has picked one chunk. */
+    private final BitSet siblings = new BitSet();
 
     /** Consecutive chunks. */
     public record Range(int firstIndex, int count) {}
@@ -27,7 +29,9 @@ public final class ChunkPicker {
     }
 
     /**
-     * Picks, from a few random chunks, the one that the fewest peers have, so that peers have something to trade.
+     * Picks, from a few random chunks, the one that the fewest peers have, so that peers have something to trade. The
+     * other chunk of its aligned pair comes next: both share a huge page, which is written to disk twice if they arrive
+     * far apart.
      *
      * @param offered what the source has; null for everything
      */
@@ -38,6 +42,12 @@ public final class ChunkPicker {
         }
         if (candidates.isEmpty()) {
             return null;
+        }
+        siblings.and(unassigned);
+        for (int index = siblings.nextSetBit(0); index >= 0; index = siblings.nextSetBit(index + 1)) {
+            if (candidates.get(index)) {
+                return assignRange(index, 1);
+            }
         }
         int best = -1;
         int bestHolderCount = Integer.MAX_VALUE;
@@ -53,6 +63,7 @@ public final class ChunkPicker {
                 bestHolderCount = holderCount;
             }
         }
+        siblings.set(best ^ 1);
         return assignRange(best, 1);
     }
 

@@ -1,0 +1,31 @@
+package com.dinvale.modelpool.core.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ChunkPickerTest {
+    @Test
+    void picksBothChunksOfAPairInSuccession() {
+        int chunkCount = 101;
+        ChunkPicker picker = new ChunkPicker(chunkCount);
+        Random random = new Random(1);
+        BitSet picked = new BitSet();
+        int expectedIndex = -1;
+        for (int count = 0; count < chunkCount; count++) {
+            int index = Objects.requireNonNull(picker.pickRare(null, List.of(), random))
+                    .firstIndex();
+            if (expectedIndex >= 0) {
+                assertThat(index).isEqualTo(expectedIndex);
+            }
+            picked.set(index);
+            expectedIndex = (index ^ 1) < chunkCount && !picked.get(index ^ 1) ? index ^ 1 : -1;
+        }
+        assertThat(picked.cardinality()).isEqualTo(chunkCount);
+        assertThat(picker.pickRare(null, List.of(), random)).isNull();
+    }
+}

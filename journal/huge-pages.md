@@ -1,0 +1,40 @@
+# Artifacts in huge pages
+
+## Problem
+
+With both cores of a two-core worker busy, receipt p99 was 74 ms for 30 ms of compute. The guess was the tunnel process
+and the worker's event loop. Context switch records (`perf record -a -e dummy --switch-events`) on eight workers showed
+that these two took about 1 ms from the slowest 5% of receipts, and that the kernel thread `kdamond` took 5 to 17 ms. It
+used 5 to 8% of a CPU, in runs of up to 25 to 67 ms that a kernel with `preempt=none` does not interrupt, so no priority
+helps once a run has begun.
+
+`kdamond` is DAMON, which these virtual machines use to reclaim cold memory. Twice a second it checks the accessed bits
+of up to 8,192 sampled pages, and 84% of its time was in `rmap_walk_file`. The cause was the worker's own: it wrote
+artifacts in chunks of 1 MiB, so the page cache held them in 1 MiB folios, each mapped by 256 page table entries that
+every sample had to walk. A 2 MiB folio is mapped by one.
+
+## Options
+
+1 GiB written in random order and then mapped, on ext4 with Linux 7.3; one run each, with memory that had been used before.
+
+| Writes | CPU time to write | To map and touch | Mapped as huge pages |
+|---|---|---|---|
+| 1 MiB chunks | 0.28 s | 12 ms | None |
+| 2 MiB blocks | 0.28 s | 5 ms | All |
+| 1 MiB chunks, the first of each block padded with zeros (**chosen**) | 0.36 s | 4 ms | All |
+
+Chunks of 2 MiB would change the manifests that stores and policies already hold. Holding a chunk back until its
+neighbour arrives would delay forwarding and need memory for every open block of a swarm. Padding costs 0.08 s per GiB,
+also on a file system that has no large folios and gains nothing.
+
+## Result
+
+On the same 20 virtual machines, with `SCHED_IDLE` before and after, one run each:
+
+| | 1 MiB folios | 2 MiB folios |
+|---|---|---|
+| `kdamond`, share of a CPU | 5 to 8% | 1.3 to 1.5% |
+| Its longest run in 10 to 12 s, by worker | 13 to 42 ms | Under 16 ms |
+| A receipt's time on its CPU, p95 by worker | 33 to 54 ms | 31 to 36 ms, and 43 ms on one |
+
+A cached file that is read back from disk gets the folios that readahead chooses; that was not measured.
