@@ -84,6 +84,26 @@ A late timer also lost link time for good, so a transfer may now catch up by its
 has been measured in the dense tier. 190 ms for each of 320 workers is still over 3 s of 18 cores, so the limit of 1.72 s is
 out of reach there. Starved of CPU beside another run, a chain of 40 from the store still took 5.9 and 8.4 s.
 
+## The CPU time of a first fetch
+
+`benchmarks/transfer/cold-fetch` measures new worker processes. In a first fetch of 8 MiB, 40% of the transfer thread's
+samples were in the interpreter, spread over Netty with no hot method; hashing was 6% and system calls 21%. So the number
+of timers, messages and allocations had to fall. Two changes went in together, and their separate gains were not measured:
+
+- A chain requests, and both caps count, 1 MiB at a time instead of one chunk. The download cap still pays in advance, so
+  a fetch cannot beat its link, and it took 1.78 to 1.83 s as before.
+- The socket reads a payload straight into a reused buffer, which removes a copy and Netty's allocator (a tenth of the samples).
+
+| 6 workers, two eight-core VMs, alternating, ms of CPU time | Before (6 runs) | After (5 runs) |
+|---|---|---|
+| First fetch: transfer thread | 167 to 204 | 115 to 147 |
+| First fetch: C1 compiler | 120 to 140 | 92 to 103 |
+| Second fetch: transfer thread (3 runs each) | 144 to 156 | 94 to 98 |
+
+Hashing and the kernel need about 50 ms of that. Most of the rest would go only with a transfer path that bypasses Netty,
+and TLS would then need a second one. At 2 GiB the changes gained nothing measurable, because clearing new pages dominates
+on these machines (`huge-pages.md`).
+
 ## Other decisions
 
 - **Chunk size** is 1/32 of the file, from 128 KiB to 1 MiB, and a cap's burst is 20 ms of its rate, so both follow the size

@@ -37,6 +37,18 @@ For the default, busy minus alone at p99 was 0.9, 4.7 and 3.6 ms. The rows with 
 
 Receiving, hashing, writing and forwarding 2 GiB share one CPU, on which hashing alone takes 1.3 to 1.6 s. Lending the exclusive CPU to the load would shorten it, at the receipts' expense.
 
+## The burn tier, with and without a surge
+
+`month-end` and `month-end-no-surge` with `--scale 0.025 --compute burn --size-scale 1` at 37229e4, on the 32-core machine while builds ran beside them. Receipt p99 is over the attempts from second 15 on.
+
+| Seed | Surge | No surge | Difference (goal 10 ms) | 2 GiB fetches of the surge |
+|---|---|---|---|---|
+| 1 | 54.0 ms | 39.5 ms | 14.5 ms | 7.6 to 14 s |
+| 2 | 52.4 ms | 39.6 ms | 12.8 ms | 21 to 33 s |
+| 3 | 63.0 ms | 51.6 ms | 11.4 ms | 23 to 26 s |
+
+Both this goal and the 4.05 s that the time to ready leaves for a fetch are missed. `month-end` also kills one of the four receipt replicas, so the difference includes queueing. The fetches are limited by the first touch of memory on this virtual machine, which huge pages seem to make worse (`huge-pages.md`). Seed 3's run without a surge was stopped by a timeout after its last request, so its figure comes from its history and it has no report.
+
 ## Other sessions and kernel threads
 
 The full tier's receipt p99 was about 100 ms during transfers and 74 ms with both cores busy. The measurements above had no competitor outside the worker's session, and those machines have several: the tunnel process, the kernel threads that feed it, and a memory monitor. Linux divides a CPU between sessions first, so a receipt got half of its CPU against any of them, whatever its nice value.

@@ -37,4 +37,29 @@ On the same 20 virtual machines, with `SCHED_IDLE` before and after, one run eac
 | Its longest run in 10 to 12 s, by worker | 13 to 42 ms | Under 16 ms |
 | A receipt's time on its CPU, p95 by worker | 33 to 54 ms | 31 to 36 ms, and 43 ms on one |
 
+## What it costs
+
+On these virtual machines, memory that has been free for 2 s goes back to the host, and touching it again is slow: two
+thirds of the kernel samples of a 2 GiB fetch were in clearing new pages. `benchmarks/transfer/cold-fetch 3 2147483648 1250000000`
+ran three fetches before and three after the change on each of four eight-core VMs, in both orders:
+
+| | Before | After |
+|---|---|---|
+| CPU time of the transfer thread | 12.6 to 15.1 s | 12.2 to 16.0 s |
+| First fetch | 20 to 23 s | **25 to 43 s** |
+| Third fetch | 17 to 19 s | 18 to 20 s, and **33 s** once |
+
+On a busy 32-core machine, side by side, padding took 24 s against 13 s without it, and 32 s against 26 s with pacing off,
+and 1.6 to 1.8 times the CPU time. **The cause of the longer fetches is not established.**
+
+- Writeback is a part: in a swarm, padding reached the disk before its chunk arrived, and a worker wrote 1.33 times the
+  file. A swarm now picks both chunks of a block in succession, which gave 1.13 under continuous writeback. The figures
+  for the four VMs predate that; those for the 32-core machine do not.
+- The pacer is not the cause, since the difference remains without it.
+- The remaining guess is that a 2 MiB allocation always gets memory that went back to the host, whereas a smaller one first
+  uses fragments that did not.
+
+Where the link is the limit there was no loss: in the full tier, the pinned replicas were ready after 51 to 61 s both
+before and after. Huge pages stay, because the receipts' tail comes first.
+
 A cached file that is read back from disk gets the folios that readahead chooses; that was not measured.

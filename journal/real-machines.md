@@ -36,6 +36,25 @@ From empty disks, the pinned replicas were ready 51 to 61 s after the pool was a
 
 **The miss on p99.** It is 44 ms before the surge, about 102 ms while 300 workers transfer, and 73 ms once the shared slots are full. The first guess for the last figure was hedging or queueing behind a busy slot. One gateway's counters ruled that out: of 2,281 receipts in 6 s, 2 were hedged and 22 refused by a worker, but 197 took more than 50 ms. On one worker, the receipt thread ran for 2.77 s of 5 s and waited 0.25 s for its CPU. With both cores computing, a kernel thread of the VM (7% of a core, in bursts), the tunnel, the worker and the harness all had to take time from a slot. That is one sample, so it is a lead and not a proof. The harness's part, reading the PSS of a 2 GiB process on every host every 10 s, is now limited to eight hosts; the tier was not rerun. The next thing to try is a worker with one core more than slots.
 
+## Full tier with huge pages and a raised session
+
+Commit 8ee6b4b, the same layout and commands on other VMs; `huge-pages.md` and `cpu-isolation.md` have the changes. The partitions came late: from 33 to 82 s in `month-end` and from 22 to 72 s in `month-end-standby`, for 18 to 63 s. Clock error was at most 55 ms.
+
+| | Goal | `month-end` | `month-end-standby` | `reload-storm` |
+|---|---|---|---|---|
+| P1 to P6 | Hold | Held | Held | Held |
+| Receipt p50 | | 39 ms | 37 ms | 38 ms |
+| Receipt p99 | 60 ms | **68.6 ms** | 50.4 ms | 58.4 ms |
+| Worst second | 180 ms | 125 ms | 75 ms | **Over 1% late** |
+| Receipts in time | 99.9% | 99.999% | 100% | **99.898%** |
+| Invoice goodput after scale-out | 90% of the bound | 4,889/s (92%) with 40 workers down; 5,357/s at the end | 4,902/s (92.5%) with 30 to 40 down | 5,500/s |
+| Time to 90% of the bound | 54 s | 38 s | First window: 5,363/s | 23 s |
+| Receipt reserve whole again | | 31 s after the kill, 16 s after the late partition | Never short | 13.9 s |
+
+- **`month-end`** had a p99 of 54 ms before the surge, about 76 ms during the transfers and 60 ms afterwards. The first figure was 44 ms in the earlier run and 46 ms in `month-end-standby` five minutes later, so the hosts' state is a large part: their stolen time averaged 18 cores against 8.5.
+- **The workers are no longer the main source of the tail.** In `month-end-standby`, four sampled receipt threads waited for 0.7 to 2.3% of the time that they ran, against 9% before. Two gateways measured 0.3 and 0.6% of their receipts above 50 ms, where the clients measured 1%.
+- **`reload-storm` got worse in one second.** For 0.6 s after the 100 kills, all eight gateways were slow (medians of up to 290 ms, and quota refusals of up to 180 ms), and their threads waited for a CPU 36% of the time. 365 receipts were late or lost. Refusals involve no worker, so the cause is on the gateways' hosts; it was not profiled. The later commit 6678c2d, which paces redials after many failures, has not been run in this tier.
+
 ## 10x tier: 4,000 workers, 602 models, 105,000 requests/s
 
 `month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**
