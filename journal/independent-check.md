@@ -22,6 +22,7 @@ benchmarks/promises/mutate.py /tmp/check                           # tests the c
 | P5 | No request sent after a revocation's acknowledgement gets a result from that digest before its next approval begins. |
 | P6 | A reserve lacks at most one ready replica for each worker with a fault in the last 10 s. The 19 models compete for 30 residents. |
 | P7 | Without controllers and store, gateways without a fault keep their lease and answer 99% of two reserved models' requests. The same holds during rollouts, disk losses, and after recovery. |
+| Failover | A gateway gives no critical request a 429 in the 2 s after its recovery. |
 | Recovery | Every node becomes ready again from its `command`, and every change is acknowledged in the end. |
 
 ## Method
@@ -53,8 +54,15 @@ weight. The generator's own p99 delay was at most 5 ms. Run 1 lacked phase 3. Ev
 | 2 | d78c11c | 2, 4 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
 | 3 | 6609473 | 3, 5 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
 | 4 | e81625f | 3, 5 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but see below |
+| 5 | d339869 | 3, 5 | 93,555 | 69 | 472 | 12 | 41 ms | 0.52 s | P1 to P7 hold; the new failover check fails |
+| 6 | 8ee6b4b | 3, 5 | 75,241 | 64 | 363 | 11 | 37 ms | 0.53 s | All hold |
+| 7 | a73f45f | 1, 3 | 76,537 | 66 | 397 | 13 | 42 ms | 0.56 s | All hold |
+| 8 | f66c5a4 | 2, 4 | 75,053 | 66 | 376 | 12 | 39 ms | 0.52 s | All hold |
 
-Run 4 repeats run 3's options after the fixes below. Its P7 verdict does not clear finding 1, which nothing has fixed and
+In runs 5 to 8, every request that P7 judges got a result. The failover check was added with the fix for finding 3, by its
+author; `mutate.py` has an eleventh violation for it, and all eleven were detected on run 6's history.
+
+Run 4 repeats run 3's options after the fixes below. Its P7 verdict does not clear finding 1, which was open then and
 which depends on timing: the same refusals, 33 to 37 each time, followed three gateway faults in phases that P7 does not
 judge.
 
@@ -66,9 +74,9 @@ its `data_dir`, a loss of all controllers' disks, and `up` and `down` on running
 
 | | Finding | State |
 |---|---|---|
-| 1 | Pausing a standard model's quota aggregator refused all of its requests on the other gateways for 0.9 s with `QUOTA_EXCEEDED`, at 22% of its quota. A share is lent whole as soon as it is a quarter short, which light Poisson traffic causes, and the bound forbids using it before the loan has expired. | Open, and the check is unchanged. `docs/quotas.md` states it; critical models are unaffected. A fix would lend only part of a share until the aggregate runs low. |
+| 1 | Pausing a standard model's quota aggregator refused all of its requests on the other gateways for 0.9 s with `QUOTA_EXCEEDED`, at 22% of its quota. A share is lent whole as soon as it is a quarter short, which light Poisson traffic causes, and the bound forbids using it before the loan has expired. | Fixed by partial loans (`quota-partial-loans.md`) |
 | 2 | A forced restore after the loss of every controller's disk approves again a digest that was revoked after the backup, without `--reapprove`, although the running gateways know the newer policy. | Open; `docs/controllers.md` states it |
-| 3 | After a partition heals, a gateway has its lease about 0.4 s before its worker links. It then refuses critical requests with 429, on which clients do not fail over. So does an isolated gateway until its lease expires. | Open |
+| 3 | After a partition heals, a gateway has its lease about 0.4 s before its worker links. It then refuses critical requests with 429, on which clients do not fail over. So does an isolated gateway until its lease expires. | Fixed (`gateway-recovery.md`) |
 | 4 | Requests for a model that cannot load (no live worker, no leader, an unloadable artifact) often wait for their whole deadline instead of being refused. | Open |
 | 5 | A critical model's `MODEL_LOADING` message can name a load time below the deadline. The real cause is that critical requests never wait for a load. | Open |
 | 6 | A request that was running when its model's last digest was revoked ended after 10 s with `DEADLINE`, not with `DIGEST_REVOKED`. | Fixed, with a test |
@@ -86,3 +94,7 @@ its `data_dir`, a loss of all controllers' disks, and `up` and `down` on running
 - Its second correction forgot a worker's evictions as soon as the worker reconnected. Until the next report, replicas
   that were really evicted counted as ready, which was less strict. It now forgets them only with that report; 3,000
   seeds pass.
+- A second review found that change stricter about the remaining replicas, but not in every case. Until the report, a
+  replica that a lost assignment had unpinned or evicted no longer counted as pinned. The report also erased the
+  assignments sent on the new link before it, and the planner does send those (1 of 10,000 seeds). The checker now keeps
+  the two kinds apart, and takes the stricter reading of each.

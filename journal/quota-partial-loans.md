@@ -69,6 +69,18 @@ At 0.3 ms all 24 experiments are within 0.1 points for seeds 1 to 8. The 600 mod
 | It also asks for only half of each share | `CoordinationTest` failed before: the aggregator paused right after a collection, and idle gateways had kept two tokens |
 | A lender in overload keeps nothing if its share is under 8 tokens, or its traffic is bursty | Rate 0.5: 0.65 to 0.00 points. Two gateways, seed 5: 0.25 to under 0.1 |
 
+## On real processes
+
+`benchmarks/coordination/quota-accuracy.json` with seeds 1 to 3, as in `quota-aggregation.md`, on a machine with 19 to 26
+of 32 cores busy. It led to three defects. Each now has a test in
+`QuotaLoanTest` or `QuotaAccuracyTest`.
+
+| Defect | Before | After |
+|---|---|---|
+| Lenders overflowed until the aggregator was a quarter short, so a surge lacked about 25 tokens. A small pool now reacts at an eighth, and at a sixteenth near the quota | Skewed model: 0.19, 0.09, 0.08 points. In virtual time, 0.05 to 0.12 | With the next fix 0.03, 0.00, 0.04; 0.01 to 0.08 |
+| A new offer discarded the tokens in the receipt for an earlier reduction | Twice the quota at 3 ms: 0.10 points | 0.02 |
+| Of two rival aggregators, the one that closed elected itself again before the other's next request, and waited 40 ms for each collection. It was first taken for a delayed TCP acknowledgement; the metrics showed five aggregators for four models | The storm's refusal p99 was 17 to 61 ms in 6 of 8 runs | 1.9, 4.4 and 2.2 ms |
+
 ## Wrong guesses
 
 The loss at 109% was first blamed on tokens in escrow, and then on lenders that lent while their own buckets drained.
@@ -80,5 +92,6 @@ needed, and it overflowed at the aggregator.
 
 - Near the quota, and for 10 s after the bucket was half empty, lenders keep nothing. An aggregator's failure then still
   costs 0.93 s. An exact quota for bursts needs the tokens in one bucket, and the bound forbids a second copy.
+- A surge from far below the quota loses about 7% of `burst`: 0.08 points at one surge in 40 s, and more at a higher frequency.
 - 40 gateways at 90% of a quota with shares of 10 tokens still cost 3,600 messages a second.
 - Bursts of 200 at 30 ms got worse, from 2.6 to 11.8 points: a distant gateway keeps a share for a burst that is over.

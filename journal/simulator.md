@@ -26,6 +26,9 @@ Seeds with a violation, of 2,000: `skipped_lease_wait` 664, `early_share_raise` 
 | A force-removed gateway restarted into a stale majority (P5, P3) | 6 in 200,000 | `approval-lease.md` |
 | A paused aggregator gained tokens from expired loans (P3) | 1 in 200,000, after three runs of that size without it | `quota-aggregation.md` |
 | The planner cancelled a pinned load that had already reported ready (P6) | 1 in 200,000 | Fixed in the planner |
+| With partial loans, light traffic was refused while its share was recalled over a 40 ms round trip (P6) | 3 in 3,000 | `quota-partial-loans.md` |
+
+At d6bbde1, 100,000 seeds had no violation: 580 simulated hours, 1.9 million faults and 153 million requests.
 
 The third shows that a clean run of 200,000 seeds is evidence, not proof. Its first scripted test also passed on the broken code, because the leader suspended the paused gateway and so emptied its bucket; the test now stops the controllers.
 

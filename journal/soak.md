@@ -26,7 +26,24 @@ They are flat, but the faults restart nodes, so few processes lived for the whol
 
 A new leader took a worker's revision from its first message after the hello, and until then listed it as live with
 revision 0 and no replicas. That the workers themselves had the revision is an inference from the code: a node never goes
-back to an older one. The status now lists a worker only from its first report (`PlannerReserveTest` covers it). The checker is unchanged. The 30-minute run was not repeated after the fix.
+back to an older one. The status now lists a worker only from its first report (`PlannerReserveTest` covers it). The checker is unchanged.
 
 The dense `policy-change` showed the same defect as violations of P4 and P6 at 9b423e3 (receipt p99 38.4 ms, worst second
 105 ms). At 5c9b849, with the fix and on another machine, it held all seven promises (44.1 and 166 ms).
+
+## Two more runs
+
+The same command, with a raised scheduler weight, on a machine with about 21 of its 32 cores busy. All seven promises
+held in both.
+
+| Commit, seed | Requests | Faults | Receipt p99 | In time | Receipts refused | Lost with a failed gateway, all models |
+|---|---|---|---|---|---|---|
+| d339869, 1 | 686,236 | 98 | 38.8 ms | 99.72% | 13 | 1,193 |
+| a73f45f, 2 | 687,937 | 94 | 39.1 ms | 99.75% | 0 | 1,115 |
+
+Both miss the scenario's goal of 99.9% in time, because plain gRPC clients lose what a paused or partitioned gateway
+holds. The 13 refusals followed two pauses of a gateway, which `gateway-recovery.md` then addressed. Nearly all of the
+small models' 86 quota refusals in the first run came within 2 s of a gateway's recovery.
+
+From second 302 to 1,792 of the first run, a controller went from 182 to 173 MiB, a gateway from 405 to 413, a worker from
+49 to 50 and the store from 72 to 75. Threads and descriptors stayed within 2 and 3.
