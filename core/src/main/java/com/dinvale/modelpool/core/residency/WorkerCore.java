@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.residency;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
@@ -57,7 +58,7 @@ public final class WorkerCore<P> {
         this.spec = spec;
         this.leader = leader;
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
-        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyRelayedPolicy);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
             @Override
             public void onFailure(ReplicaFailure failure) {
@@ -116,6 +117,14 @@ public final class WorkerCore<P> {
     public void applyPolicyExcerpt(PolicyExcerpt excerpt) {
         adoptPolicy(policy.applyExcerpt(
                 excerpt, listReplicas().stream().map(ReplicaStatus::getModel).toList()));
+    }
+
+    private void applyRelayedPolicy(GatewayMessage message) {
+        if (message.hasPolicyExcerpt()) {
+            applyPolicyExcerpt(message.getPolicyExcerpt());
+        } else {
+            applyPolicyUpdate(message.getPolicyUpdate());
+        }
     }
 
     private void adoptPolicy(PolicySnapshot next) {

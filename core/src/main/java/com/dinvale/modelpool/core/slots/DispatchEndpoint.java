@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.IdleToken;
-import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
 import com.dinvale.modelpool.api.proto.Refused;
@@ -37,7 +36,7 @@ public final class DispatchEndpoint<P> {
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
-    private final Consumer<PolicyExcerpt> policyRelay;
+    private final Consumer<GatewayMessage> policyRelay;
     private final List<Session> sessions = new ArrayList<>();
     private final Queue<Session> idleSubscribers = new ArrayDeque<>(0);
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
@@ -47,13 +46,13 @@ public final class DispatchEndpoint<P> {
     private long totalQueueNanos;
     private Scheduler.@Nullable Timer idleTimer;
 
-    /** {@code policyRelay} receives the policy excerpts that gateways relay. */
+    /** {@code policyRelay} receives the messages in which gateways relay the policy. */
     public DispatchEndpoint(
             Scheduler scheduler,
             SlotScheduler<P> slots,
             Payloads<P> payloads,
             Supplier<PolicySnapshot> policy,
-            Consumer<PolicyExcerpt> policyRelay) {
+            Consumer<GatewayMessage> policyRelay) {
         this.scheduler = scheduler;
         this.slots = slots;
         this.payloads = payloads;
@@ -166,7 +165,7 @@ public final class DispatchEndpoint<P> {
                 }
                 case PROBE -> onProbe(message.getProbe());
                 case IDLE_SUBSCRIPTION -> subscribeToIdleTokens();
-                case POLICY_EXCERPT -> policyRelay.accept(message.getPolicyExcerpt());
+                case POLICY_EXCERPT, POLICY_UPDATE -> policyRelay.accept(message);
                 default -> {}
             }
         }

@@ -266,8 +266,10 @@ final class VirtualPool {
         Worker(String id, int slotCount) {
             slots = new SlotScheduler<>(clock, slotCount);
             endpoint = new DispatchEndpoint<>(
-                    clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, excerpt -> {
-                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyExcerpt(excerpt, List.of());
+                    clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, message -> {
+                        stalePolicy = stalePolicy == null
+                                ? null
+                                : stalePolicy.applyExcerpt(message.getPolicyExcerpt(), List.of());
                         publishTable();
                     });
             table = ReplicaTable.newBuilder()
