@@ -5,9 +5,14 @@ model-written, from the design, the public interface and `docs/`, before any of 
 only the command line, `cluster.json`, REST inference, `/metrics` and the admin API.
 
 ```sh
-sudo benchmarks/promises/run.py /tmp/check --seed 1 --gateways 3   # about 5 minutes
-benchmarks/promises/mutate.py /tmp/check                           # tests the checks on that history
+sudo apt-get install python3-h2
+sudo benchmarks/promises/run.py /tmp/check --seed 21 --gateways 6   # about 7 minutes
+benchmarks/promises/mutate.py /tmp/check                            # tests the checks on that history
+sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
 ```
+
+On 8661dc6, P1 to P5 and P7 held in three runs, and a rolling upgrade from 54bf53e passed. One of the three runs violated
+the promise that a model well below its quota loses nothing when a gateway fails (finding 12).
 
 ## Promises and their checks
 
@@ -15,75 +20,108 @@ benchmarks/promises/mutate.py /tmp/check                           # tests the c
 |---|---|
 | P1, one terminal reply | Every request has a reply unless its gateway's process ended. A result has the right id and the SHA-256 that its digest implies. Any other reply has the documented status, headers and message. |
 | P1, by the deadline | A gateway that is running, even a partitioned one, replies within the model's deadline plus 100 ms. |
-| P2 | The critical model's p99 over all offered requests is at most 180 ms in a 12x bulk surge, while one of ten workers is killed, paused or isolated. |
-| P3, and the quota bound | No interval admits more than `rate × T + burst`, for any of 18 models, through all faults and quota changes. Refusals have a p99 below 100 ms. |
+| P2 | The critical model's p99 over all offered requests is at most 180 ms in a 12x bulk surge, while one worker is killed, paused or isolated. |
+| P3, and the quota bound | No interval admits more than `rate × T + burst`, for any of 19 models, through all faults and quota changes. Refusals have a p99 below 100 ms. |
 | P4, durability | No read on any controller misses a change that was acknowledged or read before it began. A counter in the pool changes twice a second. |
 | P4, propagation | Each worker's own `/metrics` shows a revision within 5 s, also while it reaches only gateways. |
 | P5 | No request sent after a revocation's acknowledgement gets a result from that digest before its next approval begins. |
-| P6 | A reserve lacks at most one ready replica for each worker with a fault in the last 10 s. The 19 models compete for 30 residents. |
-| P7 | Without controllers and store, gateways without a fault keep their lease and answer 99% of two reserved models' requests. The same holds during rollouts, disk losses, and after recovery. |
+| P6 | A reserve lacks at most one ready replica for each worker with a fault in the last 10 s. With ten workers, 20 models compete for 30 residents. |
+| P7 | Without controllers and store, gateways without a fault keep their lease and answer 99% of two reserved models' requests. The same holds during gateway faults, rollouts, disk losses, a forced restore, and after recovery. |
 | Failover | A gateway gives no critical request a 429 in the 2 s after its recovery. |
+| Quota loans | From a gateway's fault until 2 s after it, no other gateway answers `QUOTA_EXCEEDED` for two models at about 20% of their quotas. |
+| Forced restore | It refuses a backup with a digest that was revoked since. With `--keep-models`, it yields the newest models and keys. |
 | Recovery | Every node becomes ready again from its `command`, and every change is acknowledged in the end. |
 
 ## Method
 
-Ten workers with four slots, three controllers and a store run in network namespaces, with synthetic models in `wait`
-mode. Open-loop Poisson load is about 290 requests/s; one gateway gets twice the share of the others. Partitions are
-blackhole routes between nodes, so clients still reach a stale gateway. The phases are:
+Workers with four slots, three controllers and a store run in network namespaces, with synthetic models in `wait`
+mode. Open-loop Poisson load is about 310 requests/s, half over HTTP/1.1 and half over HTTP/2; one gateway gets twice the
+share of the others. Partitions are blackhole routes between nodes, so clients still reach a stale gateway. With 56 workers,
+one model has 48 replicas, more than the 32 that a gateway always uses. The phases are:
 
 1. The surge, with worker faults.
-2. Revocations of the serving digest while a gateway is paused, isolated with five workers, or cut from the controllers with all workers.
-3. A rollout of the critical model to an unloadable and then a good digest; SIGTERM to workers; killed and stopped model processes.
-4. All controllers and the store killed; meanwhile one gateway killed, then one paused.
-5. The leader restarted with an old and an empty disk, alone and together with all others, and while only it and a paused follower hold the newest changes.
-6. 60 s of random faults on a gateway, a controller and a worker at once, with rollouts, revocations and quota changes.
+2. Each gateway in turn paused and killed.
+3. Revocations of the serving digest while a gateway is paused, isolated with five workers, or cut from the controllers with all workers.
+4. A rollout of the critical model to an unloadable and then a good digest; SIGTERM to workers; killed and stopped model processes.
+5. All controllers and the store killed; meanwhile one gateway killed, then one paused.
+6. The leader restarted with an old and an empty disk, alone and together with all others, and while only it and a paused follower hold the newest changes.
+7. 60 s of random faults on a gateway, a controller and a worker at once, with rollouts, revocations and quota changes.
+8. A backup, the revocation of a digest and a key, the loss of every controller's disk, and a forced restore.
 
-`mutate.py` adds ten violations to a passing history, one at a time. All ten were detected on run 2's.
+`mutate.py` adds twelve violations to a history, one at a time. All were detected on run 11's.
 
 Not covered: gRPC and the Java client under faults, TLS, real artifact sizes, `burn` mode, and CPU isolation. P6 is
-judged from the leader's status and says nothing about reserved slot time, except through P2.
+judged from the leader's status and says nothing about reserved slot time, except through P2. A request without a reply is
+excused during SIGTERM too, so draining is not checked. Excerpts are checked through each worker's revision and P5, and
+subsets only through the replies.
 
 ## Runs
 
-The 32-core machine was shared with other work (peak load average 28 to 1,481), and the runs had a raised scheduling
-weight. The generator's own p99 delay was at most 5 ms. Run 1 lacked phase 3. Every run is listed.
+The 32-core machine was shared with other work, and the runs had a raised scheduling weight. Every run is listed.
 
-| Run | Commit | Seed, gateways | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
-|---|---|---|---|---|---|---|---|---|---|
-| 1 | f533eb8 | 1, 3 | 67,143 | 62 | 315 | 11 | 34 ms | 0.58 s | All hold |
-| 2 | d78c11c | 2, 4 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
-| 3 | 6609473 | 3, 5 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
-| 4 | e81625f | 3, 5 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but see below |
-| 5 | d339869 | 3, 5 | 93,555 | 69 | 472 | 12 | 41 ms | 0.52 s | P1 to P7 hold; the new failover check fails |
-| 6 | 8ee6b4b | 3, 5 | 75,241 | 64 | 363 | 11 | 37 ms | 0.53 s | All hold |
-| 7 | a73f45f | 1, 3 | 76,537 | 66 | 397 | 13 | 42 ms | 0.56 s | All hold |
-| 8 | f66c5a4 | 2, 4 | 75,053 | 66 | 376 | 12 | 39 ms | 0.52 s | All hold |
+| Run | Commit | Seed | Gateways, workers | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | f533eb8 | 1 | 3, 10 | 67,143 | 62 | 315 | 11 | 34 ms | 0.58 s | All hold |
+| 2 | d78c11c | 2 | 4, 10 | 79,827 | 64 | 377 | 10 | 45 ms | 0.58 s | All hold |
+| 3 | 6609473 | 3 | 5, 10 | 77,183 | 68 | 372 | 12 | 42 ms | 0.53 s | P7 fails: 98.3% (finding 1) |
+| 4 | e81625f | 3 | 5, 10 | 73,773 | 70 | 382 | 13 | 35 ms | 0.51 s | All hold, but finding 1 recurs in phases that P7 does not judge |
+| 5 | d339869 | 3 | 5, 10 | 93,555 | 69 | 472 | 12 | 41 ms | 0.52 s | Failover fails (finding 3) |
+| 6 | 8ee6b4b | 3 | 5, 10 | 75,241 | 64 | 363 | 11 | 37 ms | 0.53 s | All hold |
+| 7 | a73f45f | 1 | 3, 10 | 76,537 | 66 | 397 | 13 | 42 ms | 0.56 s | All hold |
+| 8 | f66c5a4 | 2 | 4, 10 | 75,053 | 66 | 376 | 12 | 39 ms | 0.52 s | All hold |
+| 9 | 6296c58 | 11 | 6, 10 | 119,864 | 79 | 534 | 13 | 48 ms | 0.70 s | Quota loans fail: 1 refusal (finding 13). 4 late replies |
+| 10 | 6296c58 | 13 | 8, 56 | 127,585 | 131 | 575 | 12 | 51 ms | 0.86 s | Quota loans fail: 6 refusals (finding 13). 7 late replies |
+| 11 | 8661dc6 | 21 | 6, 10 | 107,662 | 84 | 520 | 14 | 39 ms | 0.67 s | All hold |
+| 12 | 8661dc6 | 22 | 8, 56 | 117,284 | 132 | 570 | 14 | 37 ms | 0.89 s | All hold |
+| 13 | 8661dc6 | 23 | 3, 10 | 98,047 | 79 | 446 | 13 | 36 ms | 0.58 s | Quota loans fail: 33 refusals (finding 12) |
 
-In runs 5 to 8, every request that P7 judges got a result. The failover check was added with the fix for finding 3, by its
-author; `mutate.py` has an eleventh violation for it, and all eleven were detected on run 6's history.
+Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
+check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
+refusals in phase 7, so it now judges the whole run, and the table has those verdicts.
 
-Run 4 repeats run 3's options after the fixes below. Its P7 verdict does not clear finding 1, which was open then and
-which depends on timing: the same refusals, 33 to 37 each time, followed three gateway faults in phases that P7 does not
-judge.
+The late replies of runs 9 and 10 were up to 0.15 s past the deadline, mostly from several gateways in the same
+millisecond, and each time the generator itself had stalled for 0.2 to 0.3 s. Python's garbage collector is the likely cause: with it
+off and the limit unchanged, no reply of runs 11 to 13 was more than 5 ms late. The machine was also less busy then (load
+average 35 against 91).
 
 Besides these, the interface was tried with one-off scripts on default and odd-sized clusters: every command in the
 runbook, round trips, `If-Match`, the three flags, about 40 bad pools, files and options, restarts of each role without
 its `data_dir`, a loss of all controllers' disks, and `up` and `down` on running and paused clusters. `demo` was not run.
+
+## The upgrade from 54bf53e
+
+`upgrade.py` creates a cluster (3 gateways, 10 workers) with the old installation, stores keys, tokens, artifacts, revocations
+and a backup, and replaces one node at a time under load. It makes 12 revocations and quota changes meanwhile, four of them
+while the workers reach only gateways. Then it compares the stored data, and restores the old backup as an ordinary change and
+by force onto empty disks.
+
+| New commit | Seed | Order after the store and the controllers | Requests | Longest P4 lag | Verdict |
+|---|---|---|---|---|---|
+| 6296c58 | 12 | Workers, gateways | 57,135 | 6.4 s, the whole partition | P4 fails (finding 11) |
+| 6296c58 | 12 | Gateways, workers | 52,812 | 6.1 s, the whole partition | P4 fails (finding 11) |
+| 8661dc6 | 14 | Workers, gateways | 50,412 | 0.55 s | All hold |
+
+In all three, P1, P3, P5 and P6 held, and every critical request to a running gateway got a result. The first run also reported two
+errors of the check itself. It took the counter that its own restore had lowered for a stale read, and it expected the
+revocation of a digest that it had approved again. The check now compares a revocation that stays.
 
 ## Findings
 
 | | Finding | State |
 |---|---|---|
 | 1 | Pausing a standard model's quota aggregator refused all of its requests on the other gateways for 0.9 s with `QUOTA_EXCEEDED`, at 22% of its quota. A share is lent whole as soon as it is a quarter short, which light Poisson traffic causes, and the bound forbids using it before the loan has expired. | Fixed by partial loans (`quota-partial-loans.md`) |
-| 2 | A forced restore after the loss of every controller's disk approves again a digest that was revoked after the backup, without `--reapprove`, although the running gateways know the newer policy. | Open; `docs/controllers.md` states it |
+| 2 | A forced restore after the loss of every controller's disk approves again a digest that was revoked after the backup, without `--reapprove`, although the running gateways know the newer policy. | Fixed (`admin-safety.md`); phase 8 checks it |
 | 3 | After a partition heals, a gateway has its lease about 0.4 s before its worker links. It then refuses critical requests with 429, on which clients do not fail over. So does an isolated gateway until its lease expires. | Fixed (`gateway-recovery.md`) |
-| 4 | Requests for a model that cannot load (no live worker, no leader, an unloadable artifact) often wait for their whole deadline instead of being refused. | Open |
-| 5 | A critical model's `MODEL_LOADING` message can name a load time below the deadline. The real cause is that critical requests never wait for a load. | Open |
+| 4 | Requests for a model that cannot load (no live worker, no leader, an unloadable artifact) often wait for their whole deadline instead of being refused. | Not checked again; `docs/placement.md` describes the present behaviour |
+| 5 | A critical model's `MODEL_LOADING` message can name a load time below the deadline. The real cause is that critical requests never wait for a load. | Not checked again; `docs/placement.md` describes the present behaviour |
 | 6 | A request that was running when its model's last digest was revoked ended after 10 s with `DEADLINE`, not with `DIGEST_REVOKED`. | Fixed, with a test |
 | 7 | `push` refused controller addresses and a token file without `--store`. | Fixed by `GET /v1/store`, with a test |
 | 8 | Emptying `approved_digests` in the output of `get` was refused because of the `active_digest` that `get` adds. | Fixed, with a test |
 | 9 | Controllers that had lost every disk advised only `bootstrap`, which creates a cluster that the running nodes refuse. A worker's second scrape logged a warning. | Fixed |
 | 10 | A starting gateway without a policy cannot send `modelpool-fallback`. The check has allowed that from its first run. | Now in `docs/outcomes.md` |
+| 11 | Excerpts replaced the message with which gateways relay the policy, at the same wire version. During an upgrade, a worker that reached only gateways of the other version got no policy. | Fixed in 8661dc6 for new workers. New gateways still cannot relay to old workers, so workers must be upgraded before gateways |
+| 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The restart may have made them lend whole shares; that is not verified. | Open. Critical models were unaffected |
+| 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. | Open; seen on 6296c58 only |
 
 ## Review of changes to the other checkers
 
@@ -98,3 +136,13 @@ its `data_dir`, a loss of all controllers' disks, and `up` and `down` on running
   replica that a lost assignment had unpinned or evicted no longer counted as pinned. The report also erased the
   assignments sent on the new link before it, and the planner does send those (1 of 10,000 seeds). The checker now keeps
   the two kinds apart, and takes the stricter reading of each.
+
+From 54bf53e to 8661dc6, no fault test or checker became less strict:
+
+- `bench.check` is unchanged, and `benchmarks/promises/` only gained checks.
+- The last change above, in `PinnedReplicaChecker`, was reviewed separately. It counts no more replicas as remaining than before.
+  It exempts one new case: a replica that an assignment on the new link has unpinned before the first report. That is the rule
+  for every other assignment.
+- `TerminalReplyTest` compares the relayed revision and the worker's model instead of the whole policy, because workers now
+  hold excerpts. Its limits are the same.
+- `Simulation` draws more random choices, so a seed names another run than before. It keeps its checks and adds one for light traffic.

@@ -4,7 +4,7 @@ import bisect
 import hashlib
 import json
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from history import History, Request
 from workload import MODELS
@@ -83,7 +83,8 @@ def check_replies(history: History) -> Verdict:
                 violations.append(f"no reply: {request}")
         elif not is_valid_reply(history, request):
             violations.append(f"invalid reply: {request}")
-    return f"{len(history.requests)} requests: {count_reasons(history.requests)}", violations
+    http2_count = sum(request.uses_http2 for request in history.requests)
+    return f"{len(history.requests)} requests, {http2_count} over HTTP/2: {count_reasons(history.requests)}", violations
 
 
 def check_deadlines(history: History) -> Verdict:
@@ -209,11 +210,9 @@ def check_reserves(history: History) -> Verdict:
         sample_count += 1
         faulty_workers = {fault.subject for fault in history.find_faults("worker", sample.start - 10, sample.end)}
         is_revoking = any(c.kind == "revoke" and c.start < sample.end < c.acknowledged + 10 for c in history.changes)
-        for name, model in MODELS.items():
+        for name, reserved_count in history.reserved_replicas.items():
             ready_count = sum(key.startswith(f"{name} ") for key in sample.values)
-            if ready_count + len(faulty_workers) < model.reserved_replicas and not (
-                name == "versioned" and is_revoking
-            ):
+            if ready_count + len(faulty_workers) < reserved_count and not (name == "versioned" and is_revoking):
                 violations.append(f"{name} has {ready_count} ready replicas at {sample.start:.1f}")
     return f"{sample_count} samples", violations
 
@@ -221,7 +220,7 @@ def check_reserves(history: History) -> Verdict:
 def check_availability(history: History) -> Verdict:
     """P7: gateways without a fault answer 99% of the reserved models' requests, and keep their lease."""
     summaries, violations = [], []
-    for phase in ("maintenance", "outage", "disks", "recovered"):
+    for phase in ("maintenance", "outage", "disks", "gateways", "restore", "recovered"):
         requests = select_requests(history, phase, "critical") + select_requests(history, phase, "versioned")
         reasons = count_reasons(requests)
         summaries.append(f"{phase} {reasons}")
@@ -243,24 +242,49 @@ def check_failover(history: History) -> Verdict:
     return str(count_reasons(requests)), violations
 
 
-def report_verdicts(history: History) -> bool:
-    """Prints every verdict, and returns whether all promises hold."""
+def check_quota_loans(history: History) -> Verdict:
+    """A model well below its quota loses nothing on the other gateways from a gateway's fault until 2 s after it."""
+    requests = [
+        request
+        for request in history.requests
+        if request.model in ("versioned", "light")
+        and has_healthy_gateway(history, request)
+        and history.find_faults("gateway", request.sent - 2, request.received)
+    ]
+    violations = [f"refused: {request}" for request in requests if request.reason == "QUOTA_EXCEEDED"]
+    return str(count_reasons(requests)), violations if requests else ["no requests"]
+
+
+def check_scenario(history: History) -> Verdict:
+    return "every node recovers, every change is acknowledged, and stored data is complete", history.errors
+
+
+Check = Callable[[History], Verdict]
+# These apply to any sequence of faults. The others need the phases of Scenario.run_phases.
+GENERAL_CHECKS: dict[str, Check] = {
+    "scenario": check_scenario,
+    "P1 replies": check_replies,
+    "P1 deadlines": check_deadlines,
+    "P3 quotas": check_quotas,
+    "P4 durability": check_durability,
+    "P4 propagation": check_propagation,
+    "P5 revocations": check_revocations,
+    "P6 reserves": check_reserves,
+    "failover": check_failover,
+}
+ALL_CHECKS = GENERAL_CHECKS | {
+    "P2 latency": check_latency,
+    "P7 availability": check_availability,
+    "quota loans": check_quota_loans,
+}
+
+
+def report_verdicts(history: History, checks: dict[str, Check]) -> bool:
+    """Prints the verdict of each of checks, and returns whether all pass."""
     delay = compute_percentile((request.sent - request.scheduled for request in history.requests), 0.99)
     print(f"commit {history.commit}, faults {dict(Counter(fault.kind for fault in history.faults))}")
     print(f"load average up to {max(history.load_averages):.0f}, p99 delay of the load generator {delay * 1000:.0f} ms")
-    verdicts = {
-        "scenario": ("every node recovers and every change is acknowledged", history.errors),
-        "P1 replies": check_replies(history),
-        "P1 deadlines": check_deadlines(history),
-        "P2 latency": check_latency(history),
-        "P3 quotas": check_quotas(history),
-        "P4 durability": check_durability(history),
-        "P4 propagation": check_propagation(history),
-        "P5 revocations": check_revocations(history),
-        "P6 reserves": check_reserves(history),
-        "P7 availability": check_availability(history),
-        "failover": check_failover(history),
-    }
+    verdicts = {name: check(history) for name, check in sorted(checks.items())}
     for name, (summary, violations) in verdicts.items():
         print(f"{f'FAIL ({len(violations)})' if violations else 'PASS'} {name}: {summary}")
         for violation in violations[:5]:

@@ -24,8 +24,8 @@ def run_command(*arguments: str | Path) -> str:
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def run_modelpool(*arguments: str | Path) -> str:
-    return run_command(REPOSITORY / "bin/modelpool", *arguments)
+def build_installation() -> Path:
+    return Path(run_command(REPOSITORY / "bin/build").strip())
 
 
 def wait_until(description: str, condition: Callable[[], bool]) -> None:
@@ -37,13 +37,17 @@ def wait_until(description: str, condition: Callable[[], bool]) -> None:
 
 
 class Cluster:
-    def __init__(self, directory: Path, history: History) -> None:
+    def __init__(self, directory: Path, installation: Path, history: History) -> None:
         manifest = json.loads((directory / "cluster.json").read_text())
         self.directory = directory
+        self.installation = installation
         self.history = history
         self.nodes: dict[str, dict[str, Any]] = {node["id"]: node for node in manifest["nodes"]}
         self.token = Path(manifest["admin_token_file"]).read_text().strip()
         self.leader = "controller-0"
+
+    def run_modelpool(self, *arguments: str | Path) -> str:
+        return run_command(self.installation / "bin/modelpool", *arguments, "--dir", self.directory)
 
     def list_nodes(self, role: str) -> list[str]:
         return [node for node, entry in self.nodes.items() if entry["role"] == role]
@@ -62,6 +66,21 @@ class Cluster:
                 return response.status, response.read().decode()
             except (OSError, http.client.HTTPException) as error:
                 return 0, repr(error)
+
+    def read_json(self, path: str) -> Any:
+        """Repeats a GET of the admin API until it succeeds."""
+        replies = []
+
+        def attempt_read() -> bool:
+            replies.append(self.call_http(random.choice(self.list_nodes("controller")), path))
+            return replies[-1][0] == 200
+
+        wait_until(f"status 200 for {path}", attempt_read)
+        return json.loads(replies[-1][1])
+
+    def read_models(self) -> list[dict[str, Any]]:
+        """Returns the pool without the model "marker", which changes continually."""
+        return [model for model in self.read_json("/v1/pool")["models"] if model["name"] != "marker"]
 
     def read_pool(self, controller: str) -> tuple[int, Pool] | None:
         start = time.monotonic()
@@ -171,3 +190,38 @@ class Cluster:
 
     def is_ready(self, node: str) -> bool:
         return self.call_http(node, "/v2/health/ready")[0] == 200
+
+    @contextlib.contextmanager
+    def erase_controllers(self) -> Iterator[None]:
+        """Restarts every controller with an empty disk. The with block must restore a backup."""
+        controllers = self.list_nodes("controller")
+        faults = [Interval("empty-disk", node, time.monotonic()) for node in controllers]
+        self.history.faults.extend(faults)
+        for node in controllers:
+            self.signal_node(node, signal.SIGKILL)
+        for node in controllers:
+            self.restart_node(node, "empty-disk")
+        wait_until("/v1/members", lambda: all(self.call_http(node, "/v1/members")[0] == 200 for node in controllers))
+        yield
+        wait_until("readiness after the restore", lambda: all(map(self.is_ready, controllers)))
+        for fault in faults:
+            fault.end = time.monotonic()
+
+    def expect_equal(self, description: str, actual: object, expected: object) -> None:
+        if actual != expected:
+            self.history.errors.append(f"{description}: {actual}, expected {expected}")
+
+
+@contextlib.contextmanager
+def start_cluster(directory: Path, installation: Path, worker_count: int, gateway_count: int) -> Iterator[Cluster]:
+    """Starts an empty cluster in the new directory. Afterwards, stops it and saves its history there."""
+    directory.mkdir(parents=True)
+    launcher = installation / "bin/modelpool"
+    history = History((installation / "COMMIT").read_text().strip())
+    sizes = f"--workers {worker_count} --worker-slots 4 --gateways {gateway_count}".split()
+    try:
+        run_command(launcher, "up", "--dir", directory, "--empty", "--namespaces", *sizes)
+        yield Cluster(directory, installation, history)
+    finally:
+        history.save(directory / "history.pickle")
+        run_command(launcher, "down", "--dir", directory)

@@ -1,5 +1,6 @@
 """The record of one run. Every time is in seconds on the monotonic clock, which all processes share."""
 
+import json
 import pickle
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,6 +19,15 @@ class Request:
     status: int = 0
     headers: dict[str, str] = field(default_factory=dict)
     body: str = ""
+    uses_http2: bool = False
+
+    @property
+    def path(self) -> str:
+        return f"/v2/models/{self.model}/infer"
+
+    def build_body(self) -> str:
+        tensor = {"name": "input", "datatype": "BYTES", "shape": [1], "data": [self.payload]}
+        return json.dumps({"id": self.payload, "inputs": [tensor]})
 
     @property
     def reason(self) -> str:
@@ -62,6 +72,7 @@ class Sample:
 class History:
     commit: str
     artifacts: dict[str, tuple[str, str]] = field(default_factory=dict)  # digest -> (model, header line)
+    reserved_replicas: dict[str, int] = field(default_factory=dict)
     requests: list[Request] = field(default_factory=list)
     phases: list[Interval] = field(default_factory=list)
     faults: list[Interval] = field(default_factory=list)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tests the checks: adds one violation of each kind to a passing history, and expects the matching check to fail."""
+"""Tests the checks: adds one violation of each kind to a history, and expects the matching check to report it."""
 
 import argparse
 import sys
@@ -61,7 +61,11 @@ def refuse_after_recovery(history: History) -> None:
     history.requests.append(replace(request, gateway=fault.subject, sent=fault.end + 0.1, status=429))
 
 
-MUTATIONS: list[tuple[Callable[[History], None], Callable[[History], checks.Verdict]]] = [
+def refuse_below_quota(history: History) -> None:
+    checks.select_requests(history, "gateways", "light")[1].headers["modelpool-reason"] = "QUOTA_EXCEEDED"
+
+
+MUTATIONS: list[tuple[Callable[[History], None], checks.Check]] = [
     (corrupt_output, checks.check_replies),
     (drop_reply, checks.check_replies),
     (delay_replies, checks.check_deadlines),
@@ -73,18 +77,20 @@ MUTATIONS: list[tuple[Callable[[History], None], Callable[[History], checks.Verd
     (evict_pinned_replicas, checks.check_reserves),
     (lose_lease, checks.check_availability),
     (refuse_after_recovery, checks.check_failover),
+    (refuse_below_quota, checks.check_quota_loans),
 ]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="the directory of a passing run of run.py")
+    parser.add_argument("directory", type=Path, help="the directory of a run of run.py")
     path = parser.parse_args().directory / "history.pickle"
     missed_count = 0
     for mutate, check in MUTATIONS:
         history = load_history(path)
+        original_violations = set(check(history)[1])
         mutate(history)
-        violations = check(history)[1]
+        violations = set(check(history)[1]) - original_violations
         print(f"{'DETECTED' if violations else 'MISSED'} {mutate.__name__} by {check.__name__}")
         missed_count += not violations
     return 1 if missed_count else 0

@@ -3,13 +3,14 @@
 import contextlib
 import random
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
 
-from cluster import Cluster, Pool, run_modelpool
+from cluster import Cluster, Pool
 from history import Interval
 
 
@@ -64,6 +65,37 @@ class Scenario:
                 self.hold_fault(kind, [self.find_critical_worker()], 5)
                 time.sleep(3)
 
+    def run_gateway_faults(self) -> None:
+        """Pauses or kills each gateway in turn, twice, so that every quota's aggregator has both kinds of fault."""
+        with self.record_phase("gateways"):
+            for offset in range(2):
+                for index, gateway in enumerate(self.gateways):
+                    self.hold_fault(("pause", "kill")[(index + offset) % 2], [gateway], 1.5)
+                    time.sleep(2)
+
+    def run_forced_restore(self) -> None:
+        """Loses every controller's disk after a digest and a key of the backup were revoked."""
+        cluster, backup = self.cluster, self.cluster.directory / "backup.json"
+        cluster.run_modelpool("keys", "create", "before-backup", "--models", "critical")
+        cluster.run_modelpool("snapshot", "save", backup)
+        cluster.run_modelpool("keys", "create", "after-backup", "--models", "critical")
+        cluster.run_modelpool("keys", "revoke", "before-backup")
+        self.start_rollout()
+        self.revoke_inactive_digest()
+        self.toggle_quota()
+        time.sleep(5)
+
+        def read_state() -> object:
+            return cluster.read_models(), cluster.read_json("/v1/keys")["keys"]
+
+        expected_state = read_state()
+        with self.record_phase("restore"), cluster.erase_controllers():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                cluster.run_modelpool("snapshot", "restore", "--force", backup)
+                cluster.history.errors.append("a forced restore approved a revoked digest without --reapprove")
+            cluster.run_modelpool("snapshot", "restore", "--force", "--keep-models", backup)
+        cluster.expect_equal("models and keys after the forced restore", read_state(), expected_state)
+
     def run_revocations(self) -> None:
         """Revokes the digest that a faulty node still serves, before any rollout has replaced it."""
         with self.record_phase("revocations"):
@@ -93,7 +125,7 @@ class Scenario:
             activate_digest(unloadable)
             time.sleep(5)
             activate_digest(new)
-            run_modelpool("rollout", "status", "critical", "--wait", "--dir", self.cluster.directory)
+            self.cluster.run_modelpool("rollout", "status", "critical", "--wait")
             for _ in range(2):
                 self.hold_fault("terminate", [self.find_critical_worker()], 0)
             for signal_number in (signal.SIGKILL, signal.SIGSTOP):
@@ -166,11 +198,14 @@ class Scenario:
         with self.record_phase("steady"):
             time.sleep(8)
         self.run_surge()
+        self.run_gateway_faults()
         self.run_revocations()
         self.run_maintenance()
         self.run_outages()
         self.run_disk_faults()
         self.run_random_faults(random_seconds)
-        time.sleep(12)
+        time.sleep(5)
+        self.run_forced_restore()
+        time.sleep(7)
         with self.record_phase("recovered"):
             time.sleep(6)

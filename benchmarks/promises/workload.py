@@ -1,15 +1,16 @@
 """The models of the run, and an open-loop REST load generator."""
 
 import asyncio
-import json
 import random
 import resource
 import time
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from typing import Any
 
 from history import Request
+from http2 import Http2Client
 
 CLIENT_TIMEOUT_SECONDS = 30
 SURGE_FACTOR = 12
@@ -41,11 +42,13 @@ class Model:
 
 
 # "versioned" is rolled out and revoked, "limited" has its quota changed, and the quota rate of "marker" is a counter.
+# "light" has a fifth of its quota, the default burst, and one more reserved replica for each worker beyond 10.
 MODELS = {
     "critical": Model("critical", 30, 180, 70, 200, 50, 6, "manual-review"),
     "bulk": Model("bulk", 100, 2000, 10, 60, 15, 0, "retry-later"),
     "versioned": Model("standard", 20, 1000, 45, 200, 50, 3),
     "limited": Model("standard", 5, 1000, 45, 20, 10, 2),
+    "light": Model("standard", 10, 1000, 20, 100, 25, 2),
     "marker": Model("standard", 5, 1000, 0, 1, 10),
     **{f"small-{index}": Model("standard", 10, 5000, 4 / (index + 1), 2, 10) for index in range(14)},
 }
@@ -60,9 +63,8 @@ async def exchange_request(request: Request, address: str, idle_connections: lis
     host, port = address.split(":")
     reader, writer = idle_connections.pop() if idle_connections else await asyncio.open_connection(host, int(port))
     try:
-        tensor = {"name": "input", "datatype": "BYTES", "shape": [1], "data": [request.payload]}
-        body = json.dumps({"id": request.payload, "inputs": [tensor]})
-        head = f"POST /v2/models/{request.model}/infer HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}"
+        body = request.build_body()
+        head = f"POST {request.path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}"
         writer.write(f"{head}\r\n\r\n{body}".encode())
         status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
         request.headers = {name.lower(): value.strip() for name, value in (line.split(":", 1) for line in lines)}
@@ -77,19 +79,25 @@ async def exchange_request(request: Request, address: str, idle_connections: lis
         idle_connections.append((reader, writer))
 
 
-async def record_request(request: Request, address: str, idle_connections: list[Connection]) -> None:
+async def record_request(request: Request, exchange: Awaitable[None]) -> None:
     try:
-        await asyncio.wait_for(exchange_request(request, address, idle_connections), CLIENT_TIMEOUT_SECONDS)
+        await asyncio.wait_for(exchange, CLIENT_TIMEOUT_SECONDS)
     except (OSError, EOFError) as error:
         request.body = repr(error)
     request.received = time.monotonic()
 
 
-async def generate_load(gateways: dict[str, str], seed: int, surge: Event, stop: Event) -> list[Request]:
-    """Sends Poisson arrivals until stop is set. The first gateway gets twice the traffic of each other one."""
+async def generate_load(
+    gateways: dict[str, dict[str, Any]], seed: int, http2_fraction: float, surge: Event, stop: Event
+) -> list[Request]:
+    """Sends Poisson arrivals until stop is set. The first gateway gets twice the traffic of each other one.
+
+    gateways has the entries of cluster.json. The fraction http2_fraction of the requests uses HTTP/2.
+    """
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     generator = random.Random(seed)
     idle_connections: dict[tuple[str, bool], list[Connection]] = {}
+    http2_clients = {gateway: Http2Client(entry["grpc"]) for gateway, entry in gateways.items()}
     requests: list[Request] = []
     scheduled = time.monotonic()
     async with asyncio.TaskGroup() as tasks:
@@ -102,6 +110,11 @@ async def generate_load(gateways: dict[str, str], seed: int, surge: Event, stop:
             gateway = generator.choice([*gateways, next(iter(gateways))])
             request = Request(model, gateway, f"{seed}-{len(requests)}", scheduled, time.monotonic())
             requests.append(request)
-            connections = idle_connections.setdefault((gateway, model == "critical"), [])
-            tasks.create_task(record_request(request, gateways[gateway], connections))
+            request.uses_http2 = generator.random() < http2_fraction
+            if request.uses_http2:
+                exchange = http2_clients[gateway].exchange_request(request)
+            else:
+                connections = idle_connections.setdefault((gateway, model == "critical"), [])
+                exchange = exchange_request(request, gateways[gateway]["http"], connections)
+            tasks.create_task(record_request(request, exchange))
     return requests
