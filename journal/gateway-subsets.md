@@ -63,4 +63,4 @@ Three gateways side by side on one busy machine, with 3,800 workers in one proce
 | A quota change | 78 / 74 | 53 / 23 | 49 / below 1 |
 | 190 workers killed (the last two also delay the first redial) | 49 / 16 | 38 / 17 | 32 / below 1 |
 
-ZGC cost 13% more CPU time over all rows. A profile of the quota change and of the kill showed no dominant frame; dials were the largest at a tenth of the samples.
+On the real machines, sharing cut the surge's median pause from 29 to 16 ms, and its share of the time from 2.5% to 1.3% (commit 6296c58, other hosts). ZGC gained little there, and stays off. Here it cost 13% more CPU time over all rows. A profile of the quota change and of the kill showed no dominant frame; dials were the largest at a tenth of the samples.

@@ -30,6 +30,7 @@ A worker reads only the models of its replicas, so an excerpt has just those. It
 
 - **A stale sender.** If an excerpt omitted a model that the worker has, the worker could neither keep nor drop the replica. So an excerpt also lists the models that were asked for and are gone, and the worker ignores one that does not name all of its models. The leader names those of the last report and of every assignment since, which is a superset.
 - **The excerpt is inside the assignment.** As a separate message, a gateway's excerpt of the same revision could arrive in between and remove the new model.
+- **A mistake.** The first version removed the relayed `PolicyUpdate` from the dispatch protocol. During an upgrade, a new worker that was cut off from the controllers then ignored the old gateways, which violated P4. Workers accept it again, and gateways are upgraded last.
 - A worker that a gateway has brought ahead of its leader rejects a load of a new model, and the planner places it again. That takes a leader link that is 500 ms late.
 
 `NodeSessionsTest` with 2,000 models on loopback, one run on a busy machine: 4,000 new sessions had their first policy after 1,388 ms instead of 2,184 ms. A small change costs more, because each worker's message is encoded separately: 239 to 313 ms instead of 155 to 221 ms.

@@ -81,7 +81,7 @@ Run 1's figures lack 19 gateway hosts' resource samples, but no attempt. The 400
 
 ## 10x tier with excerpts, subsets and partial loans
 
-`modelpool host benchmarks/scale/month-end-failover.json --compute wait --size-scale 1/256`: the 80 s of `month-end`, then a quota change, and a kill of the leader at 90 s. Gateways have 6 cores, a generator serves two gateways, and 32 workers share 4 cores. The changes are in policy-distribution.md, gateway-subsets.md and quota-aggregation.md; they were not run separately on these machines.
+`modelpool host benchmarks/scale/month-end-failover.json --compute wait --size-scale 1/256`: the 80 s of `month-end`, then a quota change, and a kill of the leader at 90 s. Gateways have 6 cores, a generator serves two gateways, and 32 workers share 4 cores. The changes are in policy-distribution.md, gateway-subsets.md and quota-partial-loans.md; they were not run separately on these machines.
 
 | Commit 7ac9930, one run each | 4,000 workers | 400 workers, on other hosts |
 |---|---|---|
@@ -99,7 +99,29 @@ Run 1's figures lack 19 gateway hosts' resource samples, but no attempt. The 400
 
 Times on every worker count from the request, and are upper bounds from status samples.
 
-**The miss on p99 is mostly the hosts'.** The gateways' own p99 ranged from 54 to 242 ms, and followed the CPU time that the hypervisor took from their VMs (correlation 0.80). The five that lost over 0.8 cores had 81 to 242 ms. Sixteen that lost 0.2 cores or less had 62 ms together, which is still 11 ms above the small pool. Of that, young collections are the part that the product controls (gateway-subsets.md).
+**The miss on p99 is mostly the hosts'.** The gateways' own p99 ranged from 54 to 242 ms, and followed the CPU time that the hypervisor took from their VMs (correlation 0.80). The five that lost over 0.8 cores had 81 to 242 ms. The sixteen that lost 0.1 cores or less had 63 ms together, which is still 12 ms above the small pool. Of that, young collections are the part that the product controls (gateway-subsets.md).
+
+### Both sizes on the same hosts
+
+Four gateways rarely include a bad host, and 40 usually do. So at commit 6296c58 the same hosts ran the large pool, then ten pools of 400 workers at once, then the large pool with `-XX:-UseSerialGC -XX:+UseZGC -Xms512m -Xmx512m -Xmn256m` for the gateways. One gateway's VM lost 1.7, 3.0 and 2.3 of its cores to the hypervisor in these runs, and its own median was over 100 ms in each.
+
+| | 4,000 workers | Ten pools of 400 | 4,000 workers, ZGC |
+|---|---|---|---|
+| Violated | None | **P2, P3, P6** in the pool with that gateway; none in nine | **P2, P3, P6** |
+| Receipt p99, first 80 s | **137 ms** | 114 ms together; 50 to 83 ms in nine, 214 ms in one | **179 ms** |
+| The same without that gateway's requests | 66.0 ms | 58.0 ms | 64.3 ms |
+| Receipts in time, first 80 s; without that gateway | 99.39%; 99.98% | 99.77%; 99.98% | 99.01%; 99.97% |
+| Invoice goodput, 28 to 62 s | 51,866/s | | 51,733/s |
+| Gateway CPU per request | 214 µs (1.16x) | 185 µs (158 to 201) | 231 µs |
+| Leader, peak cores | 1.66 | 1.48 to 2.19 | 1.87 |
+| First policy: acknowledged / on every worker | 0.6 / 3.4 s | 0.2 to 0.5 / **0.8 to 1.6 s** | 0.9 / 2.9 s |
+| Quota change under load, on every worker | 1.0 s | 0.4 to 0.5 s | 2.0 s |
+| From the leader's kill to planning | 4.1 s | | 4.2 s |
+| Replica changes in the 15 s after the kill | 12 | | 599 |
+
+- **The size of the pool costs 8 ms at p99, and one starved gateway costs more.** Over all requests, the goal of 10 ms is missed. A slow gateway stays ready, so clients keep sending it a fortieth of the receipts, which is more than the 1% that P2 allows. The next thing to try is a gateway that reports itself not ready while its loop lags, or clients that prefer fast gateways.
+- **ZGC stays off.** I expected it to close most of the gap. It gained 1.7 ms, which one run cannot tell from noise, for 8% more CPU and 240 MiB.
+- The ZGC run had bursts of 500 to 700 replica changes in 5 s under steady load, before and after the failover. The starved gateway's late reports are a guess at the cause; it was not analysed.
 
 ## What would break at 40,000 workers
 
