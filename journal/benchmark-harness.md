@@ -32,3 +32,17 @@ The guess was 4 bytes an attempt. It is 5.1 at 400 workers (1.8 million attempts
 Gateways that used 0.27 cores each answered refusals in 3.7 s, and the report could not say why. The cause was outside the pool: all nodes shared one scheduler autogroup, whose weight Linux divides among CPUs by runnable threads, so beside 1,000 runnable worker threads a pinned gateway lost its CPU to any other process. The report now has the time that gateway and generator threads wait for a CPU, from `schedstat`.
 
 The store's counters read as zero under TLS, because `/metrics` needs a client certificate and the sampler ignored the status. A store that never answers now fails the run.
+
+## Two cores
+
+On two cores, `smoke` failed in the test suite: 17 JVMs start together, and the C2 threads of gateways and controllers then took about
+0.8 of a core for the whole run. The ten workers share one session, so they got as much as one gateway. One run per cell:
+
+| | Receipt p99 | Gateways' cores | Violated |
+|---|---|---|---|
+| 54bf53e | 392 ms | 0.69 | P3 |
+| 8661dc6 | Over 1% late; 948 ms | 0.79; 0.68 | P2; P6 |
+| All nodes in one session, the controllers' compilers at nice 10 | 225 ms; 169 ms | 0.60; 0.56 | P3; none |
+| **Gateways and controllers with C1 only** | 90 ms | 0.27 | None |
+
+So `bench` and `demo` give those nodes C1 only on up to four CPUs. `up` does not, because its cluster may live long enough for C2 to pay.
