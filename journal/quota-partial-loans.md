@@ -95,3 +95,16 @@ needed, and it overflowed at the aggregator.
 - A surge from far below the quota loses about 7% of `burst`: 0.08 points at one surge in 40 s, and more at a higher frequency.
 - 40 gateways at 90% of a quota with shares of 10 tokens still cost 3,600 messages a second.
 - Bursts of 200 at 30 ms got worse, from 2.6 to 11.8 points: a distant gateway keeps a share for a burst that is over.
+
+## Two gateway faults within ten seconds
+
+The black-box check at 8661dc6 (seed 23) saw 33 requests of two models at a fifth of their quotas refused for 0.9 s, when a gateway was
+killed 1.2 s after another had restarted. I suspected the restarted gateway's empty share, but 24 such cases in virtual time refused
+nothing; `QuotaLoanTest` keeps five. The history shows that the killed gateway had resumed from a pause of 4.5 s only 9.3 s earlier, and that
+its backlog, more than one `burst` of each model, had been partly refused. That starts the 10 s in which whole shares stay lent.
+A backlog that arrives in one instant does not reproduce it in virtual time. One that is read over 180 ms, as from real sockets, does: 35% of the
+requests in the 3 s after the kill were refused.
+
+The 10 s keep recurring bursts within 0.1 points of a central bucket, but a backlog does not recur. So an aggregator no longer starts them in the
+second after its own pause, and that test refuses nothing. The resumed gateway is the first to run short, and so normally the aggregator. If
+another one already is, the hold still starts.

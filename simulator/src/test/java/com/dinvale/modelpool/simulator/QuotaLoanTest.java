@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.*;
+import java.util.ArrayList;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -85,6 +86,48 @@ class QuotaLoanTest {
             busiest.setPaused(true);
         }
         assertThat(measureRefusals(8)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3000, 100", "0, 5500, 1200", "0, 7000, 500", "2, 3000, 1200", "2, 7000, 100"})
+    void failureSoonAfterARestartCostsTrafficFarBelowTheQuotaNothing(int killedIndex, int downMillis, int delayMillis) {
+        startPool(3, 300_000, 20, 100);
+        List<GatewayNode> serving = new ArrayList<>(world.gateways);
+        IntStream.range(0, 20).forEach(index -> startTraffic("model-" + index, 20, () -> world.selectRandom(serving)));
+        GatewayNode restarted = serving.removeLast();
+        restarted.killProcess();
+        world.time.advanceBy(downMillis * MILLISECOND);
+        restarted.startProcess();
+        world.time.advanceBy(300 * MILLISECOND);
+        serving.add(restarted);
+        world.time.advanceBy(delayMillis * MILLISECOND);
+
+        serving.remove(killedIndex).killProcess();
+
+        assertThat(measureRefusals(3)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 5000, 9000})
+    void backlogOfAPausedGatewayDoesNotMakeTheOthersDependOnIt(int delayMillis) {
+        startPool(3, 300_000, 1, 100);
+        List<GatewayNode> serving = new ArrayList<>(world.gateways);
+        startTraffic(MODEL, 20, () -> world.selectRandom(serving));
+        GatewayNode paused = serving.removeFirst();
+        paused.setPaused(true);
+        world.time.advanceBy(3 * SECOND);
+        paused.setPaused(false);
+        // Reading the backlog from the sockets takes time.
+        for (int index = 0; index < 60; index++) {
+            world.time.advanceBy(3 * MILLISECOND);
+            paused.requestToken(MODEL, _ -> {});
+        }
+        world.time.advanceBy(delayMillis * MILLISECOND);
+        assertThat(findAggregator()).isSameAs(paused);
+
+        paused.killProcess();
+
+        assertThat(measureRefusals(3)).isZero();
     }
 
     @ParameterizedTest

@@ -235,7 +235,10 @@ public final class GatewayCoordinator {
 
     private void onTick() {
         long nowNanos = clock.getNanos();
-        resumedNanos = nowNanos - lastTickNanos > SILENCE_NANOS ? nowNanos : resumedNanos;
+        if (nowNanos - lastTickNanos > SILENCE_NANOS) {
+            resumedNanos = nowNanos;
+            quotas.expectBacklog(nowNanos + BACKLOG_NANOS);
+        }
         lastTickNanos = nowNanos;
         quotas.onTick();
         lease.renewByMajority(nowNanos);

@@ -80,7 +80,10 @@ final class PressureController {
         if (remote || getPressure() != QUOTA_PRESSURE_LOW) {
             lastNeededNanos = nowNanos;
         }
-        if (hasAllShares && bucket.getTokens(nowNanos) + 1 < bucket.getCapacity() / 2) {
+        // The backlog of a pause is not a burst that will recur.
+        if (hasAllShares
+                && bucket.getTokens(nowNanos) + 1 < bucket.getCapacity() / 2
+                && !manager.isReadingBacklog(nowNanos)) {
             double refillSeconds = model.getBurst() / model.getPolicy().getQuotaRate();
             holdUntilNanos = nowNanos
                     + Math.clamp(

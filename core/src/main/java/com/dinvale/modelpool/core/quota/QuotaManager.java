@@ -50,6 +50,7 @@ public final class QuotaManager {
     private double ownShare;
     private long nextExpiryNanos = Long.MAX_VALUE;
     private long degradedUntilNanos;
+    private long backlogUntilNanos = Long.MIN_VALUE;
     private long lastTickNanos;
     private long maxRoundTripNanos;
     private long lastId;
@@ -314,6 +315,15 @@ public final class QuotaManager {
     /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
     boolean isDegraded(long nowNanos) {
         return nowNanos < degradedUntilNanos || nowNanos - lastTickNanos > STALL_NANOS;
+    }
+
+    /** The gateway has resumed from a pause, and reads the requests that queued up until {@code endNanos}. */
+    public void expectBacklog(long endNanos) {
+        backlogUntilNanos = endNanos;
+    }
+
+    boolean isReadingBacklog(long nowNanos) {
+        return nowNanos < backlogUntilNanos;
     }
 
     void markDegraded(long nowNanos) {
