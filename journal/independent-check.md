@@ -14,6 +14,10 @@ sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 mi
 On 8661dc6, P1 to P5 and P7 held in three runs, and a rolling upgrade from 54bf53e passed. One of the three runs violated
 the promise that a model well below its quota loses nothing when a gateway fails (finding 12).
 
+On c939ed0, which addresses that finding, P1 to P5 and P7 held in two more runs, as did the check of P6's replicas. Both runs
+failed the check of quota loans, with 38 refusals and with 1 (findings 12 and 13). Each case followed the backlog of a paused
+gateway. `docs/guarantees.md` now excludes the 10 s after such a burst from P6; the check is unchanged and does not.
+
 ## Promises and their checks
 
 | Promise | The record must show |
@@ -74,6 +78,8 @@ The 32-core machine was shared with other work, and the runs had a raised schedu
 | 11 | 8661dc6 | 21 | 6, 10 | 107,662 | 84 | 520 | 14 | 39 ms | 0.67 s | All hold |
 | 12 | 8661dc6 | 22 | 8, 56 | 117,284 | 132 | 570 | 14 | 37 ms | 0.89 s | All hold |
 | 13 | 8661dc6 | 23 | 3, 10 | 98,047 | 79 | 446 | 13 | 36 ms | 0.58 s | Quota loans fail: 33 refusals (finding 12) |
+| 14 | c939ed0 | 23 | 3, 10 | 98,597 | 79 | 444 | 13 | 39 ms | 0.54 s | Quota loans fail: 38 refusals (finding 12) |
+| 15 | c939ed0 | 24 | 6, 10 | 115,378 | 85 | 552 | 13 | 39 ms | 0.77 s | Quota loans fail: 1 refusal (finding 13) |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -120,8 +126,8 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 9 | Controllers that had lost every disk advised only `bootstrap`, which creates a cluster that the running nodes refuse. A worker's second scrape logged a warning. | Fixed |
 | 10 | A starting gateway without a policy cannot send `modelpool-fallback`. The check has allowed that from its first run. | Now in `docs/outcomes.md` |
 | 11 | Excerpts replaced the message with which gateways relay the policy, at the same wire version. During an upgrade, a worker that reached only gateways of the other version got no policy. | Fixed in 8661dc6 for new workers. New gateways still cannot relay to old workers, so workers must be upgraded before gateways |
-| 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The restart may have made them lend whole shares; that is not verified. | Open. Critical models were unaffected |
-| 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. | Open; seen on 6296c58 only |
+| 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The killed gateway had resumed from a pause 9.3 s earlier, and its backlog had kept whole shares lent (`quota-partial-loans.md`). Run 14 repeated that sequence on c939ed0 without a refusal. But in its phase 3, a gateway was isolated 6.0 s after another had resumed from a pause of 6.2 s, and the two connected gateways refused 38 requests of one of those models in 0.8 s. That fits the case that c939ed0 leaves, in which the resumed gateway is not the aggregator; the aggregator was not identified. | Partly fixed in c939ed0; the rest is open, and described in `docs/quotas.md`. Critical models were unaffected |
+| 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. Run 15 had 1 of 9,756, in phase 3, 0.25 s after a gateway resumed from a pause of 6.2 s. | Open; seen on 6296c58 and c939ed0 |
 
 ## Review of changes to the other checkers
 
@@ -146,3 +152,10 @@ From 54bf53e to 8661dc6, no fault test or checker became less strict:
 - `TerminalReplyTest` compares the relayed revision and the worker's model instead of the whole policy, because workers now
   hold excerpts. Its limits are the same.
 - `Simulation` draws more random choices, so a seed names another run than before. It keeps its checks and adds one for light traffic.
+
+From 8661dc6 to c939ed0, `QuotaLoanTest` only gained two tests, and no test became less strict. They were read, not run, for this review:
+
+- The test of a pause's backlog is sound: it asserts that the resumed gateway is the aggregator, kills it, and requires requests
+  and no refusal. It therefore does not cover another gateway as the aggregator.
+- The test of a failure after a restart passed before the fix too, according to `quota-partial-loans.md`.
+- The promise became narrower: P6 now also requires that the model has used less than half of its `burst` for 10 s.
