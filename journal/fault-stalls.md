@@ -61,3 +61,9 @@ exception handler that has never run as unreachable, whatever the trap limits sa
 A gateway's loop waited for its CPU in up to 49% of such a second, so its compilers now run at nice 10.
 
 The first ejection loads six classes, which takes the loop 8 to 13 ms once. That is still so.
+
+## Result
+
+All of these changes were measured together, at c8259e7, one run each. `retry-storm` and `restart-storm` missed no receipt, with worst
+seconds of 55 and 88 ms. `month-end` at d9ff730 missed 0, 3 and 0 receipts with three seeds, and its worst second was still 76 to
+104 ms: the faults arrive while 300 loads saturate the workers' cores.
