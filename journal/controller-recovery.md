@@ -20,6 +20,8 @@ The gate needs a protocol while Ratis is stopped, on the only port that `--peers
 
 Members are fixed for an epoch. A change of members commits the successor as the old group's last entry. Bootstrap, forced restore and a change of members then all start through the same rule.
 
+Applying that last entry ends the leader's term, and the end of a term failed every open write. When the leadership check ran between the application and Ratis's reply, `members add` answered 503 for a change that had taken effect. `ControllerEpochTest` met that once in CI. Six changes beside eight polling clients did not reproduce it, so `LeaderTermTest` forces the order. A write whose successor is in the applied state now succeeds.
+
 ## Traps in Ratis 3.3.1
 
 - **Its linearizable read is not.** `ReadIndexHeartbeats` asks the followers once per commit index. With it, a leader whose two followers were paused answered 200. The pause test and 1,683 operations under partitions both passed with that version, because the window is short; only the direct test (`leaderWithoutAMajorityAnswersNoRead`) fails. The leader now asks a majority for its term before every call.

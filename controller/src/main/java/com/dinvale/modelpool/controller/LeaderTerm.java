@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -152,11 +153,20 @@ final class LeaderTerm implements LeaderContext, StateWriter {
             return CompletableFuture.completedFuture(state);
         }
         long startNanos = loop.getNanos();
-        return trackOperation(member.commitCommand(command.setTerm(raftTerm))).thenApply(_ -> {
+        return trackOperation(member.commitCommand(command.setTerm(raftTerm))).handle((_, failure) -> {
+            if (failure != null && !hasAppliedSuccessor(command)) {
+                throw new CompletionException(failure);
+            }
             metrics.recordCommit(loop.getNanos() - startNanos);
             refreshState();
             return state;
         });
+    }
+
+    /** Applying a successor ends the term, which can happen before the loop has handled the reply to {@code command}. */
+    private boolean hasAppliedSuccessor(StateCommand.Builder command) {
+        return command.hasSuccessor()
+                && command.getSuccessor().equals(member.getState().message().getSuccessor());
     }
 
     @Override

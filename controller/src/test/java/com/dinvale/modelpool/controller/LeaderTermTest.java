@@ -1,0 +1,99 @@
+package com.dinvale.modelpool.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.controller.raft.EpochOperations;
+import com.dinvale.modelpool.controller.raft.MemberSupervisor;
+import com.dinvale.modelpool.controller.raft.PeerNetwork;
+import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The outcome of a write whose term ends after the entry is applied, but before the loop handles the reply. */
+@Timeout(90)
+class LeaderTermTest {
+    private final NodeLoop loop = new NodeLoop("controller");
+    private final PeerNetwork network = new PeerNetwork(Security.LOOPBACK);
+    private MemberSupervisor supervisor;
+    private RaftMember member;
+    private LeaderTerm term;
+
+    @BeforeEach
+    void electOnlyMember(@TempDir Path directory) {
+        supervisor = new MemberSupervisor(
+                MemberStatus.newBuilder().setId("only").build(),
+                directory,
+                Map.of("only", new Address("127.0.0.1", 1)),
+                network);
+        supervisor.start();
+        new EpochOperations(supervisor)
+                .bootstrapCluster(
+                        Commands.createHistoryEntry("test", "bootstrap").build());
+        member = supervisor.findMember();
+        waitUntil(() -> member.getLeadingTerm() != 0);
+        term = new LeaderTerm(
+                "only", member, member.getLeadingTerm(), loop, new ControllerMetrics(supervisor, () -> null));
+    }
+
+    @AfterEach
+    void stopMember() {
+        supervisor.close();
+        loop.close();
+        network.close();
+    }
+
+    @Test
+    void changeOfMembersSucceedsAlthoughItEndsTheTerm() {
+        RaftGroupSpec successor = member.getGroup().toBuilder()
+                .setGroupId(UUID.randomUUID().toString())
+                .setEpoch(1)
+                .build();
+
+        CompletableFuture<ReplicatedState> write =
+                commitAndEndTerm(StateCommand.newBuilder().setSuccessor(successor));
+
+        assertThat(write.join().message().getSuccessor()).isEqualTo(successor);
+    }
+
+    @Test
+    void otherWriteFailsWithTheTerm() {
+        CompletableFuture<ReplicatedState> write =
+                commitAndEndTerm(StateCommand.newBuilder().setFencedRevision(1));
+
+        assertThatThrownBy(write::join).hasMessageContaining("only is no longer the leader");
+    }
+
+    private CompletableFuture<ReplicatedState> commitAndEndTerm(StateCommand.Builder command) {
+        return loop.callAndWait(() -> term.commitChange(previous -> {
+            // Queued before the reply, which therefore waits for the end of the term.
+            loop.execute(() -> {
+                waitUntil(() -> !member.getState().equals(previous));
+                term.endTerm("");
+            });
+            return command;
+        }));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+}
