@@ -12,6 +12,8 @@
 
 Two more orders are closed with it. The leader accepts a lookup for 5 minutes, half of the lowest `--min-age`, so a paused leader cannot commit on an expired protection. `GET /v1/pool` waits for changes that are already decided, so `gc` cannot read the approvals between a decision and its commit.
 
+A power loss of the store could still undo the reset of an idle time between a lookup and its commit, so the store now calls `fsync` on each manifest before it answers. In a Python loop over 2,000 files, three runs, that took 0.42 to 0.68 s with an `fsync` after each reset, and 0.27 to 0.47 s with all resets of a request first (chosen). It was not tested with a power loss.
+
 ## A forced restore undid revocations
 
 With every log lost, the backup became the state, and its higher epoch made the nodes accept digests and client keys that had been revoked since. A stale surviving log did the same without any file. The gateways have every acknowledged change, and dial the controllers while there is no leader, so the restoring controller now asks them.

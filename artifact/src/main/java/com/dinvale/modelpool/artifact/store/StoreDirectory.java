@@ -70,12 +70,16 @@ final class StoreDirectory implements Closeable {
         return Files.readAllBytes(getManifestFile(digest));
     }
 
-    /** Resets the artifact's idle time, and returns its manifest. */
+    /** Resets the artifact's idle time, and returns its manifest. {@link #syncIdleTime} makes that durable. */
     synchronized byte[] retainArtifact(String digest) throws IOException {
         Files.size(getContentFile(digest));
         byte[] manifest = readManifest(digest);
         Files.setLastModifiedTime(getManifestFile(digest), FileTime.from(Instant.now()));
         return manifest;
+    }
+
+    void syncIdleTime(String digest) throws IOException {
+        syncFile(getManifestFile(digest));
     }
 
     synchronized boolean deleteArtifact(String digest, long minimumIdleSeconds) throws IOException {

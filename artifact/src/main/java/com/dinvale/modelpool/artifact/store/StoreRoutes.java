@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
@@ -175,6 +176,10 @@ public final class StoreRoutes {
             } catch (OperationFailedException e) {
                 throw new IOException(digest + " is damaged and must be pushed again: " + e.getMessage(), e);
             }
+        }
+        // After all resets, so that they share one commit of the file system's journal.
+        for (ApprovedArtifact artifact : reply.getArtifactsList()) {
+            directory.syncIdleTime(artifact.getDigest());
         }
         return HttpReply.createResponse(200, BINARY, reply.build().toByteArray());
     }
