@@ -12,9 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns a worker's execution slots to attempts. An exclusive slot runs only its owner's attempts. A free shared slot
- * goes to a replica within its reserve, then by priority, and within either to the replica that has had the least.
- * Running attempts are never preempted.
+ * Assigns a worker's execution slots to attempts. An exclusive slot runs only its owner's attempts. The shared ones
+ * go to the replicas in their {@link FairOrder}. Running attempts are never preempted.
  */
 public final class SlotScheduler<P> {
     /** A replica may queue this many attempts per usable slot, however long they take. */
@@ -27,13 +26,12 @@ public final class SlotScheduler<P> {
     static final long MAX_QUEUE_BYTES = 16 << 20;
     private static final long EXPIRY_SWEEP_NANOS = 50_000_000;
     private static final double SHARE_TOLERANCE = 1e-6;
-    private static final int RESERVE_RANK = 0;
 
     private final Scheduler scheduler;
-    private final List<Slot> slots = new ArrayList<>();
+    private final SlotTable<P> table;
+    private final List<Slot<P>> slots;
     private final List<SlotReplica<P>> replicas = new ArrayList<>();
-    private final long[] virtualNanosByRank = new long[4];
-    private int sharedSlotCount;
+    private final FairOrder<P> order;
     private int queueLength;
     private long queueBytes;
     private Scheduler.@Nullable Timer sweepTimer;
@@ -41,10 +39,9 @@ public final class SlotScheduler<P> {
 
     public SlotScheduler(Scheduler scheduler, int slotCount) {
         this.scheduler = scheduler;
-        sharedSlotCount = slotCount;
-        for (int index = 0; index < slotCount; index++) {
-            slots.add(new Slot(index));
-        }
+        table = new SlotTable<>(scheduler, slotCount);
+        slots = table.getSlots();
+        order = new FairOrder<>(scheduler, replicas);
     }
 
     public int getQueueLength() {
@@ -65,7 +62,7 @@ public final class SlotScheduler<P> {
 
     /** Returns the slots that are neither exclusive nor part of a guaranteed share. */
     public double getUnreservedSlots() {
-        return sharedSlotCount
+        return table.getSharedCount()
                 - replicas.stream()
                         .mapToDouble(replica -> replica.reservedShare)
                         .sum();
@@ -83,38 +80,8 @@ public final class SlotScheduler<P> {
         if (exclusiveSlotCount == replica.getExclusiveSlotCount()) {
             return;
         }
-        while (replica.getExclusiveSlotCount() > exclusiveSlotCount) {
-            setOwner(slots.get(replica.exclusiveSlots.length() - 1), null);
-        }
-        while (replica.getExclusiveSlotCount() < exclusiveSlotCount) {
-            setOwner(selectSlotToClaim(), replica);
-        }
+        table.setExclusiveCount(replica, exclusiveSlotCount);
         replica.executor.setExclusiveSlots((BitSet) replica.exclusiveSlots.clone());
-    }
-
-    private Slot selectSlotToClaim() {
-        Slot selected = null;
-        for (Slot slot : slots) {
-            if (slot.owner == null && (selected == null || slot.getFreeInNanos() < selected.getFreeInNanos())) {
-                selected = slot;
-            }
-        }
-        if (selected == null) {
-            throw new IllegalStateException("all " + slots.size() + " slots are exclusive");
-        }
-        return selected;
-    }
-
-    private void setOwner(Slot slot, @Nullable SlotReplica<P> owner) {
-        if (slot.owner != null) {
-            slot.owner.exclusiveSlots.clear(slot.index);
-            sharedSlotCount++;
-        }
-        slot.owner = owner;
-        if (owner != null) {
-            owner.exclusiveSlots.set(slot.index);
-            sharedSlotCount--;
-        }
     }
 
     public void setPriority(SlotReplica<P> replica, Priority priority) {
@@ -150,7 +117,7 @@ public final class SlotScheduler<P> {
         replica.draining = false;
         replicas.remove(replica);
         refuseQueued(replica, Refused.Cause.NOT_READY);
-        for (Slot slot : slots) {
+        for (Slot<P> slot : slots) {
             Attempt<P> attempt = slot.attempt;
             if (attempt != null && attempt.replica == replica) {
                 slot.attempt = null;
@@ -162,7 +129,7 @@ public final class SlotScheduler<P> {
     /** Must follow every batch of changes to replicas or reserves. Starts what can start, and reports drained replicas. */
     public void applyChanges() {
         for (SlotReplica<P> replica : replicas) {
-            if (countUsableSlots(replica) == 0) {
+            if (table.countUsableSlots(replica) == 0) {
                 refuseQueued(replica, Refused.Cause.BUSY);
             }
         }
@@ -198,26 +165,18 @@ public final class SlotScheduler<P> {
             attempt.refuse(Refused.Cause.EXPIRED, 0);
             return;
         }
-        Slot selected = null;
-        for (int index = 0; index < slots.size(); index++) {
-            Slot slot = slots.get(index);
-            boolean usable = slot.owner == replica || (slot.owner == null && mode != DispatchMode.START_EXCLUSIVE);
-            if (usable
-                    && slot.attempt == null
-                    && (selected == null || (selected.owner == null && slot.owner != null))) {
-                selected = slot;
-            }
-        }
+        boolean includeShared = mode != DispatchMode.START_EXCLUSIVE;
+        Slot<P> selected = table.findIdleSlot(replica, includeShared);
         if (selected != null) {
             startAttempt(selected, attempt);
             attempt.onAccepted(0);
             return;
         }
-        if (countUsableSlots(replica) == 0) {
+        if (table.countUsableSlots(replica) == 0) {
             attempt.refuse(Refused.Cause.BUSY, MAX_QUEUE_NANOS);
             return;
         }
-        long waitNanos = Math.max(1, estimateWaitNanos(replica, mode != DispatchMode.START_EXCLUSIVE));
+        long waitNanos = Math.max(1, estimateWaitNanos(replica, includeShared));
         if ((mode == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
                 && hasQueueCapacity(attempt, waitNanos)) {
             enqueueAttempt(attempt);
@@ -232,14 +191,15 @@ public final class SlotScheduler<P> {
         long precedingNanos = 0;
         for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
             SlotReplica<P> other = replicas.get(index);
-            precedingNanos += countPreceding(other, replica) * other.getServiceNanos();
+            precedingNanos += order.countPreceding(other, replica) * other.getServiceNanos();
         }
         long firstNanos = MAX_QUEUE_NANOS + replica.getServiceNanos();
         long secondNanos = Long.MAX_VALUE;
         for (int index = 0; index < slots.size(); index++) {
-            Slot slot = slots.get(index);
-            if (slot.owner == replica || (slot.owner == null && includeShared)) {
-                long freeInNanos = slot.getFreeInNanos() + (slot.owner == null ? precedingNanos / sharedSlotCount : 0);
+            Slot<P> slot = slots.get(index);
+            if (slot.isUsableBy(replica, includeShared)) {
+                long freeInNanos = slot.getFreeInNanos(scheduler.getNanos())
+                        + (slot.owner == null ? precedingNanos / table.getSharedCount() : 0);
                 secondNanos = Math.min(secondNanos, Math.max(firstNanos, freeInNanos));
                 firstNanos = Math.min(firstNanos, freeInNanos);
             }
@@ -250,37 +210,26 @@ public final class SlotScheduler<P> {
         }
         // The head of the queue takes the first slot; the next attempt gets the second, or the first again.
         return Math.min(secondNanos, firstNanos + replica.getServiceNanos())
-                + (queuedCount - 1) * replica.getServiceNanos() / Math.max(1, countUsableSlots(replica));
+                + (queuedCount - 1) * replica.getServiceNanos() / Math.max(1, table.countUsableSlots(replica));
     }
 
     /** Returns the attempts that occupy the replica's usable slots or are queued ahead of its next attempt. */
     int countBacklog(SlotReplica<P> replica) {
         int backlog = replica.queue.size();
         for (int index = 0; index < slots.size(); index++) {
-            Slot slot = slots.get(index);
-            backlog += slot.attempt != null && (slot.owner == replica || slot.owner == null) ? 1 : 0;
+            Slot<P> slot = slots.get(index);
+            backlog += slot.attempt != null && slot.isUsableBy(replica, true) ? 1 : 0;
         }
         for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
-            backlog += countPreceding(replicas.get(index), replica);
+            backlog += order.countPreceding(replicas.get(index), replica);
         }
         return backlog;
-    }
-
-    /** Returns how many queued attempts of {@code other} get a shared slot before the next one of {@code replica}. */
-    private int countPreceding(SlotReplica<P> other, SlotReplica<P> replica) {
-        if (other == replica || other.queue.isEmpty()) {
-            return 0;
-        }
-        int rankDifference = getRank(other) - getRank(replica);
-        return rankDifference < 0
-                ? other.queue.size()
-                : rankDifference == 0 ? Math.min(other.queue.size(), replica.queue.size() + 1) : 0;
     }
 
     /** Passes the owner of each exclusive slot that has been idle for a whole service time to {@code consumer}. */
     void visitIdleExclusiveSlots(Consumer<SlotReplica<P>> consumer) {
         long nowNanos = scheduler.getNanos();
-        for (Slot slot : slots) {
+        for (Slot<P> slot : slots) {
             SlotReplica<P> owner = slot.owner;
             if (owner != null
                     && owner.accepting
@@ -292,13 +241,9 @@ public final class SlotScheduler<P> {
         }
     }
 
-    private int countUsableSlots(SlotReplica<P> replica) {
-        return sharedSlotCount + replica.getExclusiveSlotCount();
-    }
-
     private boolean hasQueueCapacity(Attempt<P> attempt, long waitNanos) {
         int length = attempt.replica.queue.size();
-        int usableSlotCount = countUsableSlots(attempt.replica);
+        int usableSlotCount = table.countUsableSlots(attempt.replica);
         // A replica's first attempt is exempt from the byte limit, so that one model cannot take another's queue.
         return length == 0
                 || (queueBytes + attempt.inputBytes <= MAX_QUEUE_BYTES
@@ -359,9 +304,9 @@ public final class SlotScheduler<P> {
         }
     }
 
-    private void fillSlot(Slot slot) {
+    private void fillSlot(Slot<P> slot) {
         while (slot.attempt == null && queueLength > 0) {
-            SlotReplica<P> replica = slot.owner != null ? slot.owner : selectReplica();
+            SlotReplica<P> replica = slot.owner != null ? slot.owner : order.selectReplica();
             if (replica == null || replica.queue.isEmpty()) {
                 return;
             }
@@ -375,45 +320,7 @@ public final class SlotScheduler<P> {
         }
     }
 
-    private @Nullable SlotReplica<P> selectReplica() {
-        SlotReplica<P> selected = null;
-        int selectedRank = Integer.MAX_VALUE;
-        long selectedOrder = 0;
-        for (int index = 0; index < replicas.size(); index++) {
-            SlotReplica<P> replica = replicas.get(index);
-            if (replica.queue.isEmpty()) {
-                continue;
-            }
-            int rank = getRank(replica);
-            long order = rank == RESERVE_RANK
-                    ? replica.queue.element().arrivalNanos
-                    : Math.max(replica.virtualNanos, virtualNanosByRank[rank]);
-            if (rank < selectedRank
-                    || (rank == selectedRank
-                            && (order < selectedOrder
-                                    || (order == selectedOrder
-                                            && selected != null
-                                            && replica.virtualNanos < selected.virtualNanos)))) {
-                selected = replica;
-                selectedRank = rank;
-                selectedOrder = order;
-            }
-        }
-        return selected;
-    }
-
-    private int getRank(SlotReplica<P> replica) {
-        if (replica.isWithinReserve(scheduler.getNanos())) {
-            return RESERVE_RANK;
-        }
-        return switch (replica.priority) {
-            case CRITICAL -> 1;
-            case BULK -> 3;
-            default -> 2;
-        };
-    }
-
-    private void startAttempt(Slot slot, Attempt<P> attempt) {
+    private void startAttempt(Slot<P> slot, Attempt<P> attempt) {
         SlotReplica<P> replica = attempt.replica;
         attempt.started = true;
         attempt.startNanos = scheduler.getNanos();
@@ -421,15 +328,7 @@ public final class SlotScheduler<P> {
         slot.attempt = attempt;
         slot.shared = slot.owner == null;
         if (slot.shared) {
-            int rank = getRank(replica);
-            slot.reserved = rank == RESERVE_RANK;
-            if (!slot.reserved) {
-                // Start-time fair queueing: an idle replica does not save up slot time.
-                replica.virtualNanos = Math.max(replica.virtualNanos, virtualNanosByRank[rank]);
-                virtualNanosByRank[rank] = replica.virtualNanos;
-            }
-            slot.chargedNanos = replica.getServiceNanos();
-            replica.chargeSlotTime(slot.reserved, slot.chargedNanos);
+            order.chargeStart(slot, replica);
         }
         replica.executor.execute(
                 slot.index,
@@ -438,14 +337,12 @@ public final class SlotScheduler<P> {
     }
 
     private void finishAttempt(
-            Slot slot, Attempt<P> attempt, Completed.Status status, String errorMessage, @Nullable P output) {
+            Slot<P> slot, Attempt<P> attempt, Completed.Status status, String errorMessage, @Nullable P output) {
         if (attempt.equals(slot.attempt)) {
             SlotReplica<P> replica = attempt.replica;
             long serviceNanos = scheduler.getNanos() - attempt.startNanos;
             if (slot.shared) {
-                // The cap keeps a pause of the worker from costing the replica its turn for as long again.
-                replica.chargeSlotTime(
-                        slot.reserved, Math.min(serviceNanos, 4 * slot.chargedNanos + 1_000_000) - slot.chargedNanos);
+                order.chargeFinish(slot, replica, serviceNanos);
             }
             if (status == Completed.Status.OK) {
                 replica.recordServiceTime(serviceNanos);
@@ -458,34 +355,5 @@ public final class SlotScheduler<P> {
         // An attempt that removeReplica has failed ignores this result.
         attempt.complete(status, errorMessage, output);
         checkDrained(attempt.replica);
-    }
-
-    private final class Slot {
-        final int index;
-
-        @Nullable
-        SlotReplica<P> owner;
-
-        @Nullable
-        Attempt<P> attempt;
-
-        // How the running attempt was charged when it started.
-        boolean shared;
-        boolean reserved;
-        long chargedNanos;
-
-        long idleSinceNanos = scheduler.getNanos();
-
-        Slot(int index) {
-            this.index = index;
-        }
-
-        /** An overdue attempt is expected to take as long again as it is overdue. */
-        long getFreeInNanos() {
-            return attempt == null
-                    ? 0
-                    : Math.max(
-                            1, Math.abs(attempt.startNanos + attempt.replica.getServiceNanos() - scheduler.getNanos()));
-        }
     }
 }
