@@ -63,6 +63,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: 'Gateway {{ $labels.instance }} has no approval lease, and refuses every request.'
+      - alert: ModelpoolGatewaySlow
+        expr: modelpool_gateway_slow == 1 or modelpool_gateway_loop_lag_seconds > 0.008
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The event loop of gateway {{ $labels.instance }} lags.'
       - alert: ModelpoolNodeDown
         expr: up{job=~"modelpool-(controller|gateway|store)"} == 0
         for: 2m

@@ -101,6 +101,11 @@ final class Gateway {
         return silent;
     }
 
+    /** Returns false if the gateway last asked clients to prefer others. */
+    boolean pollPreference() {
+        return smallConnection.pollPreference();
+    }
+
     boolean isConnecting() {
         return smallConnection.isConnecting();
     }

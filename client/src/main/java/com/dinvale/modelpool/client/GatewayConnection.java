@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 connection to a gateway. Confined to the client's event loop. */
 final class GatewayConnection extends Http2ConnectionHandler {
+    private static final AsciiString GET = AsciiString.cached("GET");
     private static final AsciiString POST = AsciiString.cached("POST");
     private static final AsciiString TIMEOUT = AsciiString.cached("grpc-timeout");
     private static final AsciiString STATUS = AsciiString.cached("grpc-status");
@@ -33,6 +34,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
 
     private final Gateway gateway;
     private final IntObjectMap<Attempt> attempts = new IntObjectHashMap<>();
+    private final PreferenceProbe probe = new PreferenceProbe();
     private final Runnable flushTask = this::flushWrites;
     private @Nullable ChannelHandlerContext context;
     private boolean established;
@@ -136,6 +138,26 @@ final class GatewayConnection extends Http2ConnectionHandler {
         }
     }
 
+    /** Returns the gateway's last answer to the {@link PreferenceProbe}, and asks again if that is due. */
+    boolean pollPreference() {
+        if (probe.isDue() && canSend()) {
+            int streamId = connection().local().incrementAndGetNextStreamId();
+            probe.start(streamId);
+            Http2Headers headers = ReadOnlyHttp2Headers.clientHeaders(
+                    false, GET, PreferenceProbe.PATH, gateway.getScheme(), gateway.getAuthority());
+            encoder()
+                    .writeHeaders(
+                            getContext(),
+                            streamId,
+                            headers,
+                            0,
+                            true,
+                            getContext().newPromise());
+            finishRequest(streamId);
+        }
+        return probe.isPreferred();
+    }
+
     void sendAttempt(Attempt attempt) {
         ChannelHandlerContext context = getContext();
         int streamId = connection().local().incrementAndGetNextStreamId();
@@ -149,6 +171,10 @@ final class GatewayConnection extends Http2ConnectionHandler {
                 false, POST, attempt.call.getPath(), gateway.getScheme(), gateway.getAuthority(), fields);
         encoder().writeHeaders(context, streamId, headers, 0, false, context.newPromise());
         encoder().writeData(context, streamId, attempt.call.duplicateMessage(), 0, true, context.newPromise());
+        finishRequest(streamId);
+    }
+
+    private void finishRequest(int streamId) {
         if (streamId > MAX_STREAM_ID) {
             retire("stream ids exhausted");
         }
@@ -236,6 +262,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
                 boolean exclusive,
                 int padding,
                 boolean endOfStream) {
+            probe.onHeaders(streamId, headers);
             Attempt attempt = endOfStream ? attempts.remove(streamId) : null;
             if (attempt == null) {
                 return;
@@ -271,6 +298,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
 
         @Override
         public void onStreamClosed(Http2Stream stream) {
+            probe.onStreamClosed(stream.id());
             loseAttempt(stream.id(), "stream closed without trailers", true);
             closeIfUnused();
         }

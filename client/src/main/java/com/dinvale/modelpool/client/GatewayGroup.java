@@ -75,20 +75,35 @@ final class GatewayGroup {
         waitingCalls.remove(call);
     }
 
-    /** Selects gateways in turn. A silent one is the last resort of a call that has no other attempt. */
+    /**
+     * Selects the preferred gateways in turn, and otherwise another one. A silent one is the last resort of a call
+     * that has no other attempt.
+     */
     @Nullable
     GatewayConnection selectConnection(int messageBytes, List<Attempt> attempts) {
+        GatewayConnection unpreferred = null;
         GatewayConnection lastResort = null;
-        for (int count = 0; count < gateways.size(); count++) {
-            nextIndex = (nextIndex + 1) % gateways.size();
-            Gateway gateway = gateways.get(nextIndex);
+        int startIndex = nextIndex;
+        for (int count = 1; count <= gateways.size(); count++) {
+            int index = (startIndex + count) % gateways.size();
+            Gateway gateway = gateways.get(index);
+            // The poll may take a stream, so it precedes the search for a free one.
+            boolean preferred = gateway.pollPreference();
             GatewayConnection connection = gateway.findConnection(messageBytes);
-            if (connection != null && !gateway.isSilent()) {
-                return connection;
+            if (connection == null) {
+                continue;
             }
-            lastResort = connection != null && attempts.isEmpty() ? connection : lastResort;
+            if (gateway.isSilent()) {
+                lastResort = attempts.isEmpty() ? connection : null;
+            } else if (preferred) {
+                nextIndex = index;
+                return connection;
+            } else if (unpreferred == null) {
+                nextIndex = index;
+                unpreferred = connection;
+            }
         }
-        return lastResort;
+        return unpreferred != null ? unpreferred : lastResort;
     }
 
     boolean hasResponsiveGateway() {

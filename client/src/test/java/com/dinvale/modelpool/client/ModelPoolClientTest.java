@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -111,6 +112,39 @@ class ModelPoolClientTest {
             assertThat(result.outputs().getFirst().getData())
                     .isEqualTo(request.inputs().getFirst().getData());
             assertThat(first.lastTimeoutNanos).isBetween(TIMEOUT.toNanos() / 2, TIMEOUT.toNanos());
+        }
+    }
+
+    /** Sends ten calls, which must get results, and returns how many of them reached {@code gateway}. */
+    private static int countArrivals(ModelPoolClient client, ScriptedGateway gateway) {
+        gateway.arrivalNanos.clear();
+        assertThat(startCalls(client, 10))
+                .allSatisfy(reply -> assertThat(reply.join()).isInstanceOf(Result.class));
+        return gateway.arrivalNanos.size();
+    }
+
+    @Test
+    void avoidsAGatewayWhileItIsNotPreferred() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.ejected = true;
+            AtomicInteger avoidedRoundCount = new AtomicInteger();
+            // A gateway that is silent for a moment is avoided too, but not for so many rounds in succession.
+            waitUntil(() -> {
+                boolean avoided = countArrivals(client, first) == 0;
+                return avoidedRoundCount.updateAndGet(count -> avoided ? count + 1 : 0) >= 100;
+            });
+            first.ejected = false;
+            waitUntil(() -> countArrivals(client, first) > 0);
+        }
+    }
+
+    @Test
+    void usesAGatewayThatIsNotPreferredIfThereIsNoOther() throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.ejected = true;
+            waitUntil(() -> countArrivals(client, first) == 0);
+            second.close();
+            assertThat(countArrivals(client, first)).isGreaterThanOrEqualTo(10);
         }
     }
 

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.gateway.GatewayEndpoints;
 import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.gateway.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
@@ -30,6 +31,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     final Address address;
     volatile Failure failure;
     volatile boolean holding;
+    volatile boolean ejected;
     volatile long lastTimeoutNanos;
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
     private boolean closed;
@@ -39,7 +41,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
                 new Transport(loop, security),
                 this,
                 new Frontend.Settings(new Address("127.0.0.1", 0), new Address("127.0.0.1", port), false),
-                new NodeEndpoints(security, () -> true, registry -> {}));
+                new GatewayEndpoints(() -> !ejected, new NodeEndpoints(security, () -> true, registry -> {})));
         address = new Address("127.0.0.1", frontend.getGrpcPort());
     }
 

@@ -19,6 +19,11 @@ public interface Coordination {
         return false;
     }
 
+    /** Returns the lag of this gateway's event loop while it is much slower than the other gateways, and otherwise 0. */
+    default long getEjectedLagNanos() {
+        return 0;
+    }
+
     /** Takes one token of the model's pool-wide quota. Calls back once: during this call, or after borrowing. */
     void acquireToken(ModelPolicy model, TokenCallback callback);
 
@@ -36,5 +41,8 @@ public interface Coordination {
         void onWorkerDirectory(WorkerDirectory changes);
 
         default void onBlockedModels(BlockedModels blocked) {}
+
+        /** Whether the gateway is ready. */
+        boolean isReady();
     }
 }

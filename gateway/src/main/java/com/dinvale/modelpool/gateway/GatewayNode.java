@@ -57,7 +57,10 @@ public final class GatewayNode implements RunningNode {
                         node.getListenAddress(node.httpPort()),
                         node.getListenAddress(settings.grpcPort()),
                         settings.allowAnonymous()),
-                new NodeEndpoints(node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry)));
+                new GatewayEndpoints(
+                        () -> backend.isReady() && !backend.getCoordination().isEjected(),
+                        new NodeEndpoints(
+                                node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry))));
         unboundMeters.add(frontend);
         Thread.ofPlatform().name("warm-up-client").daemon().start(() -> {
             Warmup.runWarmup(node.security(), settings.routing(), settings.warmupLimit());

@@ -345,13 +345,13 @@ final class ModelRoute<P> {
         return isCritical() && context.host.isImpaired();
     }
 
-    private Failure createFailover() {
+    Failure createFailover() {
         return new Failure(
                 Reason.POLICY_STALE,
                 formatMessage(
                         Reason.POLICY_STALE,
                         "cannot be served by gateway '" + context.options.gatewayId()
-                                + "', which is cut off or recovering; try another"),
+                                + "', which is cut off, recovering or slow; try another"),
                 policy.getFallback(),
                 drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
     }

@@ -54,6 +54,11 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
             public void onBlockedModels(BlockedModels blocked) {
                 router.applyBlockedModels(blocked);
             }
+
+            @Override
+            public boolean isReady() {
+                return RoutingBackend.this.isReady();
+            }
         });
         reachabilityTimer = transport.getLoop().scheduleRepeating(REACHABILITY_PERIOD_NANOS, this::reportUnreachable);
     }
@@ -129,6 +134,11 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         @Override
         public boolean isImpaired() {
             return coordination.isImpaired() || links.isMissingWorkers();
+        }
+
+        @Override
+        public long getEjectedLagNanos() {
+            return coordination.getEjectedLagNanos();
         }
 
         @Override

@@ -2,9 +2,9 @@ package com.dinvale.modelpool.gateway.coordination;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
-import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -17,6 +17,7 @@ import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.routing.SlowGatewayDetector;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
@@ -25,16 +26,24 @@ import io.micrometer.core.instrument.*;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a {@link GatewayCoordinator} to the leader and the other gateways. Created on, and confined to, the event loop. */
 public final class GatewayCoordination implements Coordination, MeterBinder, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayCoordination.class);
+
     private final Listener listener;
     private final NodeHello hello;
     private final GatewayMesh mesh;
     private final GatewayCoordinator coordinator;
+    private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
 
     public GatewayCoordination(
@@ -56,6 +65,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
                                 .toString()))
                 .build();
+        slowDetector = new SlowGatewayDetector(transport.getLoop(), new DetectorHost());
         coordinator = new GatewayCoordinator(
                 settings.id(), linkAddress, hello.getIncarnation(), transport.getLoop(), new CoordinatorHost());
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
@@ -74,6 +84,16 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     @Override
     public boolean isImpaired() {
         return coordinator.isImpaired();
+    }
+
+    /** Whether this gateway is so much slower than the others that clients should prefer those. */
+    public boolean isEjected() {
+        return slowDetector.isEjected();
+    }
+
+    @Override
+    public long getEjectedLagNanos() {
+        return isEjected() ? slowDetector.getHealth().getLagNanos() : 0;
     }
 
     @Override
@@ -96,6 +116,13 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         QuotaManager quotas = coordinator.getQuotas();
         Gauge.builder("modelpool.gateway.lease.valid", coordinator, source -> source.hasLease() ? 1 : 0)
                 .description("1 while the gateway holds an approval lease")
+                .register(registry);
+        Gauge.builder("modelpool.gateway.slow", slowDetector, source -> source.isEjected() ? 1 : 0)
+                .description("1 while the gateway asks clients to prefer the others, because it is much slower")
+                .register(registry);
+        TimeGauge.builder("modelpool.gateway.loop.lag", slowDetector, TimeUnit.NANOSECONDS, source ->
+                        (double) source.getHealth().getLagNanos())
+                .description("The mean wait of an event for the event loop, as a median over the last seconds")
                 .register(registry);
         Gauge.builder("modelpool.gateway.leader.connected", leaderLink, source -> source.isConnected() ? 1 : 0)
                 .description("1 while the gateway has a link to the leading controller")
@@ -127,12 +154,14 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     @Override
     public void close() {
         coordinator.close();
+        slowDetector.close();
         leaderLink.close();
         mesh.close();
     }
 
     private void onPeerMessage(PeerMessage message) {
         coordinator.onPeerMessage(message);
+        slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
     }
 
     private boolean isInContact(String gatewayId) {
@@ -147,20 +176,40 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
         @Override
         public void sendToPeer(String gatewayId, PeerMessage message) {
-            mesh.sendMessage(gatewayId, message);
+            mesh.sendMessage(
+                    gatewayId,
+                    message.toBuilder().setHealth(slowDetector.getHealth()).build());
         }
 
         @Override
         public void onPolicy(PolicySnapshot policy) {
             listener.onPolicy(policy);
-            mesh.setPeers(policy.getPolicy().getGatewaysList().stream()
+            List<GatewayMember> peers = policy.getPolicy().getGatewaysList().stream()
                     .filter(member -> !member.getId().equals(hello.getNodeId()))
-                    .toList());
+                    .toList();
+            mesh.setPeers(peers);
+            slowDetector.setPeerIds(peers.stream().map(GatewayMember::getId).collect(Collectors.toSet()));
         }
 
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
             listener.onWorkerDirectory(changes);
+        }
+    }
+
+    private final class DetectorHost implements SlowGatewayDetector.Host {
+        @Override
+        public boolean isReady() {
+            return listener.isReady();
+        }
+
+        @Override
+        public void onEjectionChanged(boolean ejected, String cause) {
+            if (ejected) {
+                LOG.warn("this gateway asks clients to prefer the others, because {}", cause);
+            } else {
+                LOG.info("this gateway no longer asks clients to prefer the others, because {}", cause);
+            }
         }
     }
 
