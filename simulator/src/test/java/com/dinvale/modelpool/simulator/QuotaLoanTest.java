@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,11 +124,25 @@ class QuotaLoanTest {
             paused.requestToken(MODEL, _ -> {});
         }
         world.time.advanceBy(delayMillis * MILLISECOND);
-        assertThat(findAggregator()).isSameAs(paused);
+        assertThat(sumOverGateways(QuotaManager::getAggregatedModelCount)).isZero();
 
         paused.killProcess();
 
         assertThat(measureRefusals(3)).isZero();
+    }
+
+    @Test
+    void resumedGatewayAdmitsItsEarlierDemandBeyondItsShare() {
+        startPool(4, 300_000, 1, 1000);
+        GatewayNode busiest = world.gateways.getFirst();
+        startTraffic(MODEL, 600, () -> busiest);
+        world.time.advanceBy(5 * SECOND);
+        busiest.setPaused(true);
+        world.time.advanceBy(1500 * MILLISECOND);
+        busiest.setPaused(false);
+        world.time.advanceBy(300 * MILLISECOND);
+
+        assertThat(measureRefusals(1)).isLessThan(0.05);
     }
 
     @ParameterizedTest

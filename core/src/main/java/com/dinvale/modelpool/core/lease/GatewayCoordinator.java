@@ -20,9 +20,6 @@ public final class GatewayCoordinator {
     /** Longer than the interval of the leader's renewals. */
     private static final long ISOLATION_NANOS = 500_000_000;
 
-    /** The time in which the requests that queued up during a pause are read. */
-    private static final long BACKLOG_NANOS = 1_000_000_000;
-
     private static final long PEER_RETENTION_NANOS = 10_000_000_000L;
     private static final long POLICY_REQUEST_INTERVAL_NANOS = 250_000_000;
     private static final long DIRECTORY_REQUEST_INTERVAL_NANOS = 500_000_000;
@@ -55,8 +52,6 @@ public final class GatewayCoordinator {
     private long fencedRevision;
     private long sequence;
     private int tickCount;
-    private long lastTickNanos;
-    private long resumedNanos;
     private long lastHeardNanos;
     private int relayRequestCount;
     private long nextPolicyRequestNanos;
@@ -73,7 +68,6 @@ public final class GatewayCoordinator {
         clock = new ProcessClock(scheduler);
         lease = new ApprovalLease(self, peers);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
-        lastTickNanos = clock.getNanos();
         ticker = clock.scheduleRepeating(TICK_NANOS, this::onTick);
     }
 
@@ -94,9 +88,7 @@ public final class GatewayCoordinator {
     /** Whether this gateway hears neither the leader nor a peer, or has just resumed from a pause of a second or more. */
     public boolean isImpaired() {
         long nowNanos = clock.getNanos();
-        return nowNanos - lastHeardNanos > ISOLATION_NANOS
-                || nowNanos - lastTickNanos > SILENCE_NANOS
-                || nowNanos - resumedNanos < BACKLOG_NANOS;
+        return nowNanos - lastHeardNanos > ISOLATION_NANOS || quotas.isReadingBacklog(nowNanos);
     }
 
     /** Returns how many policies came from another gateway instead of the leader. */
@@ -235,11 +227,6 @@ public final class GatewayCoordinator {
 
     private void onTick() {
         long nowNanos = clock.getNanos();
-        if (nowNanos - lastTickNanos > SILENCE_NANOS) {
-            resumedNanos = nowNanos;
-            quotas.expectBacklog(nowNanos + BACKLOG_NANOS);
-        }
-        lastTickNanos = nowNanos;
         quotas.onTick();
         lease.renewByMajority(nowNanos);
         peers.values()

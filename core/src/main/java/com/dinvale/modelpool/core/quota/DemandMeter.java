@@ -35,7 +35,9 @@ final class DemandMeter {
         peak = Math.max(peak, level);
     }
 
-    double getLevel(long nowNanos) {
+    /** A time before the last update stands for that update. */
+    double getLevel(long timeNanos) {
+        long nowNanos = Math.max(timeNanos, updatedNanos);
         level *= Math.exp((updatedNanos - nowNanos) * decayPerNano);
         long peakWindowCount = nowNanos / PEAK_WINDOW_NANOS - updatedNanos / PEAK_WINDOW_NANOS;
         if (peakWindowCount > 0) {

@@ -28,6 +28,7 @@ final class ModelQuota {
     private record RivalRequest(PeerSession peer, ShareRequest request) {}
 
     private double share;
+    private double peakBeforePause;
 
     ModelQuota(QuotaManager manager, ModelPolicy policy, boolean startFull, long nowNanos) {
         this.manager = manager;
@@ -71,9 +72,28 @@ final class ModelQuota {
         borrower.close();
     }
 
+    void onResumed(long pauseStartNanos) {
+        peakBeforePause = localDemand.getPeak(pauseStartNanos);
+    }
+
+    /**
+     * The backlog of a pause arrives faster than it was sent, and would use up the other gateways' tokens. It cannot be
+     * told from new requests, so together they are limited to the demand before the pause, or to half of the own share.
+     */
+    private boolean exceedsBacklogLimit(long nowNanos) {
+        return manager.isReadingBacklog(nowNanos)
+                && !isCritical()
+                && manager.getOwnShare() < 1
+                && localDemand.getLevel(nowNanos) > Math.max(peakBeforePause, getBurst() * manager.getOwnShare() / 2);
+    }
+
     void acquireToken(TokenCallback callback, long nowNanos) {
         if (isCritical() && ceiling.getEmptyNanos(nowNanos) > 0) {
             callback.onTokenDenied(ceiling.getEmptyNanos(nowNanos));
+            return;
+        }
+        if (exceedsBacklogLimit(nowNanos)) {
+            denyToken(callback, Long.MAX_VALUE);
             return;
         }
         localDemand.recordRequests(1, nowNanos);
@@ -183,11 +203,11 @@ final class ModelQuota {
             aggregate.onRivalAggregator(hasHigherRank, nowNanos);
             return;
         }
-        if (loan != null && !loan.aggregator.equals(peer)) {
+        if (loan != null && !loan.aggregator.equals(peer) && !canLeaveAggregator()) {
             // If the loan's aggregate has closed and its receipt was lost, this gets another receipt.
             loan.repeatOffer();
         } else if (manager.canLend(nowNanos)) {
-            if (loan == null || loan.getAggregateId() != request.getAggregateId()) {
+            if (loan == null || !loan.aggregator.equals(peer) || loan.getAggregateId() != request.getAggregateId()) {
                 loan = new ShareLoan(manager, this, bucket, peer, request);
                 manager.addLentModel(this);
                 updateShare(nowNanos);

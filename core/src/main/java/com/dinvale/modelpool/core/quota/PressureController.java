@@ -12,6 +12,12 @@ final class PressureController {
     private static final long MIN_HOLD_NANOS = 10_000_000;
     private static final long MAX_HOLD_NANOS = 10_000_000_000L;
 
+    /**
+     * While the pool is degraded, a shortage comes from a gateway's backlog or its lost tokens. It does not recur, and
+     * another fault may follow, so it starts no longer hold.
+     */
+    private static final long MAX_DEGRADED_HOLD_NANOS = 160_000_000;
+
     /** A shortage this soon after the previous one multiplies the hold time by {@link #HOLD_BACKOFF_FACTOR}. */
     private static final long RECURRENCE_NANOS = 1_000_000_000;
 
@@ -80,10 +86,9 @@ final class PressureController {
         if (remote || getPressure() != QUOTA_PRESSURE_LOW) {
             lastNeededNanos = nowNanos;
         }
-        // The backlog of a pause is not a burst that will recur.
         if (hasAllShares
                 && bucket.getTokens(nowNanos) + 1 < bucket.getCapacity() / 2
-                && !manager.isReadingBacklog(nowNanos)) {
+                && !manager.isDegraded(nowNanos)) {
             double refillSeconds = model.getBurst() / model.getPolicy().getQuotaRate();
             holdUntilNanos = nowNanos
                     + Math.clamp(
@@ -113,7 +118,9 @@ final class PressureController {
         QuotaPressure pressure =
                 exhausted || getPressure() != QUOTA_PRESSURE_LOW ? QUOTA_PRESSURE_HIGH : QUOTA_PRESSURE_MEDIUM;
         holdNanos = nowNanos - releasedNanos < RECURRENCE_NANOS
-                ? Math.min(MAX_HOLD_NANOS, holdNanos * HOLD_BACKOFF_FACTOR)
+                ? Math.min(
+                        manager.isDegraded(nowNanos) ? MAX_DEGRADED_HOLD_NANOS : MAX_HOLD_NANOS,
+                        holdNanos * HOLD_BACKOFF_FACTOR)
                 : MIN_HOLD_NANOS;
         holdUntilNanos = nowNanos + holdNanos + 2 * manager.getMaxRoundTripNanos();
         halfFullNanos = nowNanos;

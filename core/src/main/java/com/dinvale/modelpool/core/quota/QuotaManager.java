@@ -25,6 +25,14 @@ public final class QuotaManager {
     /** Heartbeats and ticks come every 100 ms, so a longer gap is a stall, during which tokens overflow unused. */
     private static final long STALL_NANOS = 200_000_000;
 
+    /** A longer gap between ticks is a pause. Shorter ones do not count, because an overloaded gateway has them too. */
+    private static final long PAUSE_NANOS = 1_000_000_000;
+
+    /** The time in which the requests that queued up during a pause are read. */
+    private static final long BACKLOG_NANOS = 1_000_000_000;
+
+    private static final long REJOIN_TIMEOUT_NANOS = 1_000_000_000;
+
     /** With more peers, an aggregator cannot afford a message for each of their requests. */
     private static final int MAX_PEERS_OF_SMALL_POOL = 7;
 
@@ -50,7 +58,14 @@ public final class QuotaManager {
     private double ownShare;
     private long nextExpiryNanos = Long.MAX_VALUE;
     private long degradedUntilNanos;
-    private long backlogUntilNanos = Long.MIN_VALUE;
+    private long backlogUntilNanos;
+
+    /**
+     * After a pause or a partition, contact with the peers returns one by one. Until all are back or this time has come,
+     * this gateway does not aggregate, because it would take some peers' whole shares and lack the others'.
+     */
+    private long rejoinUntilNanos;
+
     private long lastTickNanos;
     private long maxRoundTripNanos;
     private long lastId;
@@ -67,7 +82,8 @@ public final class QuotaManager {
         this.clock = clock;
         this.leaseExpiryNanos = leaseExpiryNanos;
         this.sender = sender;
-        shareStartNanos = clock.getNanos() + QuotaTiming.RECLAIM_NANOS;
+        lastTickNanos = clock.getNanos();
+        shareStartNanos = lastTickNanos + QuotaTiming.RECLAIM_NANOS;
     }
 
     /** Takes one token of the model's quota. Calls back once: during this call, or after asking the aggregator. */
@@ -83,6 +99,11 @@ public final class QuotaManager {
 
     public boolean hasStarted(long nowNanos) {
         return nowNanos >= shareStartNanos + ANNOUNCEMENT_NANOS;
+    }
+
+    /** Whether this gateway has just resumed from a pause, so that a request may have waited in a socket since then. */
+    public boolean isReadingBacklog(long nowNanos) {
+        return nowNanos < backlogUntilNanos || nowNanos - lastTickNanos > PAUSE_NANOS;
     }
 
     /** Returns the fraction of every quota that belongs to this gateway. */
@@ -147,8 +168,15 @@ public final class QuotaManager {
      */
     public long expireShares() {
         long nowNanos = clock.getNanos();
+        // Requests and messages may be handled before the first tick after a pause.
+        if (nowNanos - lastTickNanos > PAUSE_NANOS) {
+            startBacklog(nowNanos);
+        }
         if (nowNanos >= nextExpiryNanos) {
             expireSessions(nowNanos);
+        }
+        if (sessions.isEmpty()) {
+            rejoinUntilNanos = nowNanos + REJOIN_TIMEOUT_NANOS;
         }
         if (active != (nowNanos >= shareStartNanos && nowNanos < leaseExpiryNanos.getAsLong())) {
             active = !active;
@@ -171,6 +199,8 @@ public final class QuotaManager {
         }
         if (reachableShare < 0.999 || nowNanos - lastTickNanos > STALL_NANOS) {
             markDegraded(nowNanos);
+        } else {
+            rejoinUntilNanos = 0;
         }
         lastTickNanos = nowNanos;
         aggregatedModels.removeIf(model -> !model.maintainAggregate(nowNanos));
@@ -225,6 +255,13 @@ public final class QuotaManager {
             session.outbox.clear();
         }
         return batch.build();
+    }
+
+    private void startBacklog(long nowNanos) {
+        if (nowNanos >= backlogUntilNanos) {
+            models.values().forEach(model -> model.onResumed(lastTickNanos));
+        }
+        backlogUntilNanos = nowNanos + BACKLOG_NANOS;
     }
 
     private void expireSessions(long nowNanos) {
@@ -309,21 +346,12 @@ public final class QuotaManager {
     }
 
     boolean canAggregate() {
-        return active && !draining;
+        return active && !draining && clock.getNanos() >= rejoinUntilNanos;
     }
 
     /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
     boolean isDegraded(long nowNanos) {
         return nowNanos < degradedUntilNanos || nowNanos - lastTickNanos > STALL_NANOS;
-    }
-
-    /** The gateway has resumed from a pause, and reads the requests that queued up until {@code endNanos}. */
-    public void expectBacklog(long endNanos) {
-        backlogUntilNanos = endNanos;
-    }
-
-    boolean isReadingBacklog(long nowNanos) {
-        return nowNanos < backlogUntilNanos;
     }
 
     void markDegraded(long nowNanos) {

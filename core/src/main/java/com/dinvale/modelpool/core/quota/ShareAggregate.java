@@ -209,9 +209,12 @@ final class ShareAggregate {
                 nowNanos);
     }
 
+    /** Returns the time for which a requester refuses without asking: 0 while more shares can be borrowed. */
     private long getEmptyNanos(long nowNanos) {
-        boolean takenLocally =
-                hasPartialLoans && hasAllShares() && nowNanos - lastLocalRefusalNanos < DEPLETED_BACKOFF_NANOS;
+        if (!hasAllShares()) {
+            return 0;
+        }
+        boolean takenLocally = hasPartialLoans && nowNanos - lastLocalRefusalNanos < DEPLETED_BACKOFF_NANOS;
         return Math.max(bucket.getEmptyNanos(nowNanos), takenLocally ? DEPLETED_BACKOFF_NANOS : 0);
     }
 

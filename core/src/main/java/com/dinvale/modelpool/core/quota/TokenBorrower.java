@@ -77,22 +77,26 @@ final class TokenBorrower {
         denyWaiters(waiters.size());
     }
 
+    /** Spends one of the granted tokens, unless none is left or they have expired. */
+    private boolean takeToken(long nowNanos) {
+        boolean available = tokenCount > 0 && nowNanos < tokenExpiryNanos;
+        tokenCount -= available ? 1 : 0;
+        return available;
+    }
+
     /** Counts an attempt, and takes a token if one is at hand. */
     boolean takePrefetchedToken(long nowNanos) {
         recordAttempt(nowNanos);
-        boolean granted = tokenCount > 0 && nowNanos < tokenExpiryNanos;
-        tokenCount -= granted ? 1 : 0;
+        boolean granted = takeToken(nowNanos);
         scheduleRequest(nowNanos);
         return granted;
     }
 
     /** Decides a request whose attempt has been recorded. */
     void acquireToken(TokenCallback callback, long nowNanos) {
-        boolean granted = tokenCount > 0 && nowNanos < tokenExpiryNanos;
+        boolean granted = takeToken(nowNanos);
         boolean refused = !granted && (nowNanos < emptyUntilNanos || nowNanos < overloadedUntilNanos);
-        if (granted) {
-            tokenCount--;
-        } else if (!refused && model.isCritical()) {
+        if (!granted && !refused && model.isCritical()) {
             granted = true;
             debtCount++;
             if (isReplyOverdue(nowNanos)) {
@@ -101,7 +105,7 @@ final class TokenBorrower {
                 debtCount = 0;
                 manager.markDegraded(nowNanos);
             }
-        } else if (!refused) {
+        } else if (!granted && !refused) {
             PeerSession target = requestId != 0 ? aggregator : model.getAggregator();
             refused = waiters.size()
                             >= Math.min(
@@ -289,8 +293,7 @@ final class TokenBorrower {
         unsettled |= reply.getGrantedCount() > 0;
         emptyUntilNanos = requestNanos + Math.min(reply.getEmptyNanos(), MAX_EMPTY_NANOS);
         overloadedUntilNanos = reply.getOverloaded() ? Math.max(nowNanos, emptyUntilNanos) + getIdleNanos() : 0;
-        while (nowNanos < tokenExpiryNanos && tokenCount > 0 && !waiters.isEmpty()) {
-            tokenCount--;
+        while (!waiters.isEmpty() && takeToken(nowNanos)) {
             model.grantToken(removeWaiter(), nowNanos);
         }
         grantWaitersLocally(nowNanos);
