@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * A build step that copies a jar with its classes in the current class file version. The JVM's ahead-of-time cache leaves
- * out classes older than Java 6, such as picocli's, which costs every start 0.2 s (journal/model-process-footprint.md).
+ * out classes older than Java 6, such as picocli's, which costs every start 0.2 s (journal/fault-stalls.md).
  */
 public final class JarUpgrade {
     private JarUpgrade() {}

@@ -116,6 +116,11 @@ final class ModelState {
         return Math.max(policy.getReserveReplicas(), policy.getReserveSlots() > 0 ? 1 : 0);
     }
 
+    /** Returns one pinned replica's part of the reserved slots, if all parts are equal. */
+    double getEvenReserveSlots() {
+        return getReserveSlots() / Math.max(1, getReserveReplicas());
+    }
+
     int getMaxReplicas() {
         return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
     }

@@ -139,7 +139,7 @@ final class ReservePlanner {
     private static double computeSlotsPerReplica(ModelState model, int pinnedCount, double pinnedSlots) {
         double missingSlots = Math.max(0, model.getReserveSlots() - pinnedSlots);
         double slots = missingSlots / Math.max(1, model.getReserveReplicas() - pinnedCount);
-        double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
+        double evenSlots = model.getEvenReserveSlots();
         return model.isCritical()
                 ? Math.max(Math.ceil(slots - TOLERANCE), Math.floor(evenSlots))
                 : Math.max(slots, evenSlots);
@@ -205,7 +205,7 @@ final class ReservePlanner {
      */
     private void addSlots(ModelState model, List<Replica> pinned, double slots) {
         double missingSlots = slots;
-        double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
+        double evenSlots = model.getEvenReserveSlots();
         List<Replica> growing = new ArrayList<>();
         pinned.stream().filter(replica -> replica.worker.isAssignable()).forEach(growing::add);
         growing.sort(Comparator.comparingDouble(replica -> replica.reservedSlots));

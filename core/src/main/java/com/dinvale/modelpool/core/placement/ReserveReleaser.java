@@ -117,7 +117,7 @@ final class ReserveReleaser {
             return;
         }
         holders.sort(Comparator.comparingDouble(replica -> -replica.reservedSlots));
-        double evenSlots = model.getReserveSlots() / Math.max(1, model.getReserveReplicas());
+        double evenSlots = model.getEvenReserveSlots();
         double[] floors = model.isCritical()
                 ? new double[] {Math.ceil(evenSlots), Math.floor(evenSlots), 0}
                 : new double[] {evenSlots, 0};
