@@ -115,9 +115,11 @@ final class CapacityAdmission<P> {
         lastArrivalNanos = nowNanos;
         if (shallow) {
             backedUp = false;
-        } else if (!backedUp || gap || route.expectsCapacity(nowNanos)) {
+        } else if (route.expectsCapacity(nowNanos)) {
             startInterval(nowNanos);
-            overloaded &= !route.expectsCapacity(nowNanos);
+            overloaded = false;
+        } else if (!backedUp || gap) {
+            startInterval(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
             if (route.getWaitingCount() < initialWaitingCount - initialWaitingCount / 8) {
                 startInterval(nowNanos);

@@ -324,9 +324,6 @@ final class ModelRoute<P> {
     }
 
     Failure createQuotaRefusal(long retryAfterNanos) {
-        if (shouldFailOver()) {
-            return createFailover();
-        }
         if (quotaMessage.isEmpty()) {
             quotaMessage = formatMessage(
                     Reason.QUOTA_EXCEEDED,
@@ -336,13 +333,18 @@ final class ModelRoute<P> {
                                     .toPlainString()
                             + " requests/s");
         }
-        return new Failure(
-                Reason.QUOTA_EXCEEDED, quotaMessage, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
+        return createRefusal(Reason.QUOTA_EXCEEDED, quotaMessage, retryAfterNanos);
+    }
+
+    Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
+        return createRefusal(reason, formatMessage(reason, detail), retryAfterNanos);
     }
 
     /** A critical request cannot wait for this gateway to recover, so it is refused in a way that clients fail over on. */
-    private boolean shouldFailOver() {
-        return isCritical() && context.host.isImpaired();
+    private Failure createRefusal(Reason reason, String message, long retryAfterNanos) {
+        return isCritical() && context.host.isImpaired()
+                ? createFailover()
+                : new Failure(reason, message, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }
 
     Failure createFailover() {
@@ -354,14 +356,6 @@ final class ModelRoute<P> {
                                 + "', which is cut off, recovering or slow; try another"),
                 policy.getFallback(),
                 drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
-    }
-
-    Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
-        if (shouldFailOver()) {
-            return createFailover();
-        }
-        return new Failure(
-                reason, formatMessage(reason, detail), policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }
 
     Failure createFallback(Reason reason, String detail) {

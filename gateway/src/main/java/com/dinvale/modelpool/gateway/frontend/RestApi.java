@@ -33,7 +33,7 @@ final class RestApi {
     private final HttpHandler endpoints;
     private final Channel channel;
     private String lastUri = "";
-    private @Nullable ModelRoute lastRoute;
+    private @Nullable ModelPath lastModelPath;
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
     RestApi(FrontendState state, HttpHandler endpoints, Channel channel) {
@@ -42,19 +42,19 @@ final class RestApi {
         this.channel = channel;
     }
 
-    private @Nullable ModelRoute findRoute(String uri) {
+    private @Nullable ModelPath findModelPath(String uri) {
         if (!uri.equals(lastUri)) {
-            lastRoute = ModelRoute.parseUri(uri);
+            lastModelPath = ModelPath.parseUri(uri);
             lastUri = uri;
         }
-        return lastRoute;
+        return lastModelPath;
     }
 
     /** Returns the codec of an inference request, or null for a request that {@link #answerRequest} has to get. */
     @Nullable
     JsonCodec createCodec(HttpMethod method, String uri, @Nullable CharSequence jsonLength) {
-        ModelRoute route = findRoute(uri);
-        if (route == null || !route.action().equals("infer")) {
+        ModelPath modelPath = findModelPath(uri);
+        if (modelPath == null || !modelPath.action().equals("infer")) {
             return null;
         }
         if (!method.equals(HttpMethod.POST)) {
@@ -62,9 +62,9 @@ final class RestApi {
         }
         int jsonBytes = jsonLength == null ? JsonCodec.WHOLE_BODY : parseJsonLength(jsonLength);
         ModelSignature signature = jsonBytes == 0
-                ? state.backend.findSignature(route.modelName(), Metadata.toDigest(route.version()))
+                ? state.backend.findSignature(modelPath.modelName(), Metadata.toDigest(modelPath.version()))
                 : null;
-        return new JsonCodec(route.modelName(), route.version(), jsonBytes, signature);
+        return new JsonCodec(modelPath.modelName(), modelPath.version(), jsonBytes, signature);
     }
 
     private static int parseJsonLength(CharSequence text) {
@@ -79,10 +79,10 @@ final class RestApi {
     /** Answers a request for metadata, health or metrics. {@code writer} gets the reply during this call or later. */
     void answerRequest(
             HttpMethod method, String uri, @Nullable CharSequence authorization, Consumer<RestReply> writer) {
-        ModelRoute route = findRoute(uri);
+        ModelPath modelPath = findModelPath(uri);
         QueryStringDecoder decodedUri = new QueryStringDecoder(uri);
         String path = decodedUri.rawPath();
-        if (route == null && !path.equals("/v2") && !path.equals("/v2/")) {
+        if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
             callEndpoints(method, decodedUri, writer);
             return;
         }
@@ -90,20 +90,20 @@ final class RestApi {
             throw new InvalidInputException(
                     path + " takes GET, not " + method + "; inference is at /v2/models/NAME/infer");
         }
-        Failure failure = route == null
+        Failure failure = modelPath == null
                 ? state.clientKeys.checkAccess(authorization, null)
-                : Metadata.checkModel(state, authorization, route.modelName(), route.version());
+                : Metadata.checkModel(state, authorization, modelPath.modelName(), modelPath.version());
         if (failure != null) {
             writer.accept(state.restReplies.encodeFailure(failure));
-        } else if (route == null) {
+        } else if (modelPath == null) {
             writer.accept(RestReplies.encodeServerMetadata());
-        } else if (route.action().isEmpty()) {
-            writer.accept(
-                    RestReplies.encodeModelMetadata(Metadata.describeModel(state, route.modelName(), route.version())));
+        } else if (modelPath.action().isEmpty()) {
+            writer.accept(RestReplies.encodeModelMetadata(
+                    Metadata.describeModel(state, modelPath.modelName(), modelPath.version())));
         } else {
             writer.accept(RestReplies.encodeModelReadiness(
-                    route.modelName(),
-                    state.backend.isModelReady(route.modelName(), Metadata.toDigest(route.version()))));
+                    modelPath.modelName(),
+                    state.backend.isModelReady(modelPath.modelName(), Metadata.toDigest(modelPath.version()))));
         }
     }
 

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action "infer", "ready", or empty for metadata
  */
-record ModelRoute(String modelName, String version, String action) {
+record ModelPath(String modelName, String version, String action) {
     private static final Pattern PATH =
             Pattern.compile("/v2/models/([^/?]+)(?:/versions/([^/?]*))?(?:/(infer|ready))?/?(?:\\?.*)?");
 
     /** Returns null if {@code uri} is not a path of a model. */
-    static @Nullable ModelRoute parseUri(String uri) {
+    static @Nullable ModelPath parseUri(String uri) {
         Matcher matcher = PATH.matcher(uri);
         return matcher.matches()
-                ? new ModelRoute(
+                ? new ModelPath(
                         decodeSegment(matcher.group(1)),
                         decodeSegment(matcher.group(2)),
                         decodeSegment(matcher.group(3)))
