@@ -20,6 +20,25 @@ A waiting request that can no longer finish is not dispatched. One wrong turn: "
 up". A hedge for a model with one replica waits for a second worker for ever, and so made the gateway refuse everything.
 Reading the code found it, and `hedgeThatWaitsForASecondWorkerBlocksNoOtherRequest` covers it.
 
+## The first second of a cold surge
+
+A new scenario on 30 workers (a bulk model with 400 ms of compute, a deadline of 5 s and loads of 8 s) admitted about 340 requests in the
+surge's first second, and 214 of them ended with `DEADLINE`. The expected wait counted the 26 loading replicas, although they could not be ready
+in time. It also divided by a response time that did not include the new queues yet.
+
+In virtual time: four replicas that serve 80/s, 100 more loading for longer than the deadline, and 1,000 requests/s. Fallbacks in the first 2 s:
+
+| | One gateway | Four gateways |
+|---|---|---|
+| Before | 125 | 254 |
+| Loads count only if they fit the deadline | | 120 |
+| And the response time is at least the best replica's expected wait (dropped) | | 120 |
+| Loads as above, and the wait is at least what all slots need for the waiting calls | 13 | |
+| And for the attempts queued at the workers (**chosen**) | 6 | |
+
+With several gateways, each overestimates its share until the first replies report the others' backlog; that remains. In
+`benchmarks/placement/run.sh long-tail 60` the small models' success went from 99.96, 99.98 and 99.96% to 99.91, 99.97 and 99.96%.
+
 ## Choosing the worker
 
 Options not built: workers broadcasting their state to every gateway (messages grow with the gateways), and start-or-refuse

@@ -260,20 +260,28 @@ final class ModelRoute<P> {
         return waitingCalls.contains(call);
     }
 
-    /** Returns how long a call that joins the waiting ones will wait, by Little's law, counting on loading replicas. */
+    /** Returns how long a call that joins the waiting ones will wait, by Little's law, with the loads that fit the deadline. */
     long estimateGatewayWaitNanos(long nowNanos) {
         long responseNanos = Math.max(responseTime.getMeanNanos(), serviceTime.getMeanNanos());
-        int slotCount = routableSlotCount + loads.getLoadingCount();
+        boolean expectsCapacity = expectsCapacity(nowNanos);
+        int slotCount = routableSlotCount + (expectsCapacity ? loads.getLoadingCount() : 0);
         long callCount = waitingCalls.size() + 1L;
         long waitNanos =
                 callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / context.gatewayCount));
-        if (!expectsCapacity(nowNanos)) {
-            return waitNanos;
+        long queuedCount = callCount + Math.max(0, inFlightCount - slotCount);
+        long drainNanos = queuedCount * serviceTime.getMeanNanos() / Math.max(1, slotCount);
+        if (!expectsCapacity) {
+            // When a surge begins, the response time does not include the queues yet, but all slots together set a
+            // limit.
+            return Math.max(waitNanos, drainNanos);
         }
         // The response time includes the queues of the few ready replicas, which the loaded ones will not have.
-        long drainNanos = callCount * context.gatewayCount * serviceTime.getMeanNanos() / Math.max(1, slotCount);
+
         return Math.min(
-                waitNanos, Math.max(loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0, drainNanos));
+                waitNanos,
+                Math.max(
+                        loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0,
+                        drainNanos * context.gatewayCount));
     }
 
     /** Whether loads that fit the model's deadline are adding at least a quarter to its replicas, or have just done so. */

@@ -146,6 +146,22 @@ class AdmissionTest {
         assertThat(burst).allMatch(Request::hasResult);
     }
 
+    @Test
+    void surgeIsNotAdmittedForLoadsThatTakeLongerThanTheDeadline() {
+        pool.addModel("model", Priority.BULK, 1500);
+        addReplicas(4, 100);
+        IntStream.range(0, 100).forEach(index -> pool.addWorker(2).startLoad("model"));
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 1000, 1, 0);
+        pool.clock.advanceBy(4 * SECOND);
+
+        assertThat(traffic.getGoodput(1, 3)).isGreaterThan(0.97 * 80);
+        assertThat(traffic.selectRequests(0, 2)
+                        .filter(request -> request.getStatus().equals("DEADLINE")))
+                .as("fallbacks among about 2,000 requests")
+                .hasSizeLessThan(20);
+    }
+
     @ParameterizedTest
     @EnumSource(Load.class)
     void sustainedOverloadFillsTheSlotsAndKeepsNoStandingQueue(Load load) {

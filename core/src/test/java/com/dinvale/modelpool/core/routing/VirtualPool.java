@@ -311,6 +311,12 @@ final class VirtualPool {
             return process;
         }
 
+        void startLoad(String model) {
+            table.addReplicas(
+                    ReplicaStatus.newBuilder().setModel(model).setDigest(DIGEST).setState(ReplicaState.LOADING));
+            publishTable();
+        }
+
         void publishTable() {
             endpoint.publishTable(table.setPolicyRevision((stalePolicy != null ? stalePolicy : policy).getRevision())
                     .build());
