@@ -19,7 +19,7 @@ public interface Coordination {
         return false;
     }
 
-    /** Returns the lag of this gateway's event loop while it is much slower than the other gateways, and otherwise 0. */
+    /** Returns the peak lag of this gateway's event loop while it is much slower than the other gateways, and otherwise 0. */
     default long getEjectedLagNanos() {
         return 0;
     }

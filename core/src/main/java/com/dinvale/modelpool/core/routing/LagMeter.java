@@ -2,7 +2,6 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /**
  * Measures an event loop's lag: the mean time for which an event that arrives at a random instant waits for the loop. It
@@ -13,8 +12,13 @@ final class LagMeter {
     private static final long WINDOW_NANOS = 500_000_000;
     private static final int WINDOW_COUNT = 9;
 
+    /** Called at the end of each window. */
+    interface Listener {
+        void onWindow(long medianLagNanos, long lastLagNanos);
+    }
+
     private final Scheduler scheduler;
-    private final LongConsumer listener;
+    private final Listener listener;
     private final Scheduler.Timer probeTimer;
     private final long[] windowLagNanos = new long[WINDOW_COUNT];
     private int windowIndex;
@@ -24,8 +28,7 @@ final class LagMeter {
     /** The integral of the waiting time over the window, in square nanoseconds. */
     private double waitIntegral;
 
-    /** {@code listener} gets the lag in nanoseconds at the end of each window. */
-    LagMeter(Scheduler scheduler, LongConsumer listener) {
+    LagMeter(Scheduler scheduler, Listener listener) {
         this.scheduler = scheduler;
         this.listener = listener;
         lastProbeNanos = scheduler.getNanos();
@@ -40,13 +43,14 @@ final class LagMeter {
         waitIntegral += delayNanos * (PROBE_NANOS + delayNanos / 2);
         lastProbeNanos = nowNanos;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            windowLagNanos[windowIndex] = (long) (waitIntegral / (double) (nowNanos - windowStartNanos));
+            long lagNanos = (long) (waitIntegral / (double) (nowNanos - windowStartNanos));
+            windowLagNanos[windowIndex] = lagNanos;
             windowIndex = (windowIndex + 1) % WINDOW_COUNT;
             windowStartNanos = nowNanos;
             waitIntegral = 0;
             long[] sortedLagNanos = windowLagNanos.clone();
             Arrays.sort(sortedLagNanos);
-            listener.accept(sortedLagNanos[WINDOW_COUNT / 2]);
+            listener.onWindow(sortedLagNanos[WINDOW_COUNT / 2], lagNanos);
         }
     }
 

@@ -24,6 +24,9 @@ public final class SlowGatewayDetector {
 
     private static final long MAX_EJECTION_NANOS = 16 * FIRST_EJECTION_NANOS;
 
+    /** For this time after a recovery, a single slow window starts the next ejection. */
+    private static final long PROBATION_NANOS = 5_000_000_000L;
+
     /** The time without a new ejection after one has ended because the peers needed this gateway. */
     private static final long COOLDOWN_NANOS = 30_000_000_000L;
 
@@ -32,6 +35,15 @@ public final class SlowGatewayDetector {
 
     /** A window that consists of a stall of this gateway has no reports, so one window proves nothing. */
     private static final int MIN_SHORTAGE_WINDOWS = 2;
+
+    private enum State {
+        NEVER_EJECTED,
+        EJECTED,
+        /** The last ejection ended because the lag had fallen. */
+        RECOVERED,
+        /** The last ejection ended because the peers needed this gateway. */
+        NEEDED
+    }
 
     /** The gateway around the detector. */
     public interface Host {
@@ -50,10 +62,10 @@ public final class SlowGatewayDetector {
 
     private Set<String> peerIds = Set.of();
     private GatewayHealth health = GatewayHealth.getDefaultInstance();
-    private boolean ejected;
+    private State state = State.NEVER_EJECTED;
+    private long peakLagNanos;
     private long ejectionNanos;
     private long lastChangeNanos;
-    private long cooldownNanos;
     private int slowWindowCount;
     private int shortageWindowCount;
 
@@ -65,7 +77,12 @@ public final class SlowGatewayDetector {
     }
 
     public boolean isEjected() {
-        return ejected;
+        return state == State.EJECTED;
+    }
+
+    /** Returns the highest lag of the current ejection, or 0. The present lag would fall with the load that is turned away. */
+    public long getEjectedLagNanos() {
+        return isEjected() ? peakLagNanos : 0;
     }
 
     /** Returns this gateway's report, which the peers must get several times a second. */
@@ -89,58 +106,63 @@ public final class SlowGatewayDetector {
         meter.close();
     }
 
-    private void onWindow(long lagNanos) {
+    private void onWindow(long medianLagNanos, long lastLagNanos) {
         boolean ready = host.isReady();
-        if (ejected) {
-            updateEjection(lagNanos);
+        if (isEjected()) {
+            updateEjection(medianLagNanos);
+        } else if (!ready) {
+            meter.reset();
+            slowWindowCount = 0;
+        } else if (state == State.RECOVERED && getNanosSinceChange() < PROBATION_NANOS && isSlow(lastLagNanos)) {
+            startEjection(lastLagNanos);
         } else {
-            boolean slow =
-                    ready && lagNanos >= SLOW_LAG_NANOS && countPreferredPeers(lagNanos / MIN_LAG_RATIO) >= getQuorum();
-            slowWindowCount = slow ? slowWindowCount + 1 : 0;
-            if (slowWindowCount >= MIN_SLOW_WINDOWS && getNanosSinceChange() >= cooldownNanos) {
-                startEjection(lagNanos);
-            } else if (!ready) {
-                meter.reset();
+            slowWindowCount = isSlow(medianLagNanos) ? slowWindowCount + 1 : 0;
+            if (slowWindowCount >= MIN_SLOW_WINDOWS && (state != State.NEEDED || getNanosSinceChange() >= COOLDOWN_NANOS)) {
+                startEjection(medianLagNanos);
             }
         }
         reports.clear();
         health = GatewayHealth.newBuilder()
-                .setPreferred(ready && !ejected)
-                .setLagNanos(lagNanos)
+                .setPreferred(ready && !isEjected())
+                .setLagNanos(medianLagNanos)
                 .build();
+    }
+
+    private boolean isSlow(long lagNanos) {
+        return lagNanos >= SLOW_LAG_NANOS && countPreferredPeers(lagNanos / MIN_LAG_RATIO) >= getQuorum();
     }
 
     private void startEjection(long lagNanos) {
         ejectionNanos = getNanosSinceChange() > MAX_EJECTION_NANOS
                 ? FIRST_EJECTION_NANOS
                 : Math.clamp(2 * ejectionNanos, FIRST_EJECTION_NANOS, MAX_EJECTION_NANOS);
+        peakLagNanos = lagNanos;
         slowWindowCount = 0;
         shortageWindowCount = 0;
-        cooldownNanos = 0;
-        setEjected(
-                true,
+        setState(
+                State.EJECTED,
                 "its event loop lags by " + lagNanos / 1_000_000 + " ms, at least " + MIN_LAG_RATIO
                         + " times as much as those of " + getQuorum() + " other gateways; the ejection lasts "
                         + ejectionNanos / 1_000_000_000 + " s or more");
     }
 
     private void updateEjection(long lagNanos) {
+        peakLagNanos = Math.max(peakLagNanos, lagNanos);
         // A peer that lags, but far less than this gateway, is still the better destination.
         int fastPeerCount = countPreferredPeers(Math.max(SLOW_LAG_NANOS, lagNanos / 2));
         boolean shortage = countPreferredPeers(Long.MAX_VALUE) < getQuorum() || 2 * fastPeerCount <= getQuorum();
         shortageWindowCount = shortage ? shortageWindowCount + 1 : 0;
         if (shortageWindowCount >= MIN_SHORTAGE_WINDOWS) {
-            cooldownNanos = COOLDOWN_NANOS;
-            setEjected(false, "too few other gateways are available and faster");
+            setState(State.NEEDED, "too few other gateways are available and faster");
         } else if (getNanosSinceChange() >= ejectionNanos && lagNanos < RECOVERED_LAG_NANOS) {
-            setEjected(false, "its event loop no longer lags");
+            setState(State.RECOVERED, "its event loop no longer lags");
         }
     }
 
-    private void setEjected(boolean ejected, String cause) {
-        this.ejected = ejected;
+    private void setState(State state, String cause) {
+        this.state = state;
         lastChangeNanos = scheduler.getNanos();
-        host.onEjectionChanged(ejected, cause);
+        host.onEjectionChanged(isEjected(), cause);
     }
 
     private long getNanosSinceChange() {

@@ -161,7 +161,11 @@ class SlowGatewayDetectorTest {
         VirtualGateway starved = startGateways(4);
         starved.stallsOnlyUnderLoad = true;
         starveUntilEjected(starved);
-        clock.advanceBy(1500 * SECOND);
+        clock.advanceBy(20 * SECOND);
+        assertThat(starved.detector.getHealth().getLagNanos()).isZero();
+        assertThat(starved.detector.getEjectedLagNanos()).isBetween(30 * MILLISECOND, 40 * MILLISECOND);
+        clock.advanceBy(1480 * SECOND);
+        assertThat(starved.changeNanos.get(2) - starved.changeNanos.get(1)).isLessThan(SECOND);
         List<Long> ejectionSeconds = new ArrayList<>();
         for (int index = 1; index < starved.changeNanos.size(); index += 2) {
             ejectionSeconds.add((starved.changeNanos.get(index) - starved.changeNanos.get(index - 1)) / SECOND);

@@ -93,7 +93,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
     @Override
     public long getEjectedLagNanos() {
-        return isEjected() ? slowDetector.getHealth().getLagNanos() : 0;
+        return slowDetector.getEjectedLagNanos();
     }
 
     @Override
