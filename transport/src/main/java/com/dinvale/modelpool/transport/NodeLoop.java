@@ -39,16 +39,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        Future<?> future = eventLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
-    }
-
-    private static void runLogged(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException | Error e) {
-            LOG.error("timer task failed", e);
-        }
+        return new ScheduledTask(delayNanos, task);
     }
 
     @Override
@@ -73,5 +64,30 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+
+    /** One object instead of two capturing lambdas, each of which the nodes' JVM options make a call into the JVM. */
+    private final class ScheduledTask implements Runnable, Timer {
+        private final Runnable task;
+        private final Future<?> future;
+
+        ScheduledTask(long delayNanos, Runnable task) {
+            this.task = task;
+            future = eventLoop.schedule(this, delayNanos, TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public void run() {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                LOG.error("timer task failed", e);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            future.cancel(false);
+        }
     }
 }

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Admission follows the last byte, so a slow sender holds no token and no slot. Steps on large bodies run on the
  * {@link CodecThreads}; everything else is confined to the event loop.
  */
-abstract class FrontendCall implements InferenceCall {
+abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
 
@@ -36,6 +37,14 @@ abstract class FrontendCall implements InferenceCall {
         CLOSED
     }
 
+    /** Constants instead of capturing lambdas, each of which the gateway's JVM options make a call into the JVM. */
+    private enum Step {
+        INFLATE,
+        READ_HEAD,
+        DECODE_INPUTS,
+        ENCODE_REPLY
+    }
+
     private final ClientConnection connection;
     private final FrontendState state;
     private final RequestCodec codec;
@@ -45,6 +54,8 @@ abstract class FrontendCall implements InferenceCall {
     private final RequestBody body;
     private final CallMemory memory;
     private Phase phase = Phase.RECEIVING;
+    private Step step = Step.READ_HEAD;
+    private String resultDigest = "";
     private long writeStartNanos;
     private String modelName;
     private @Nullable CallHandle handle;
@@ -133,18 +144,14 @@ abstract class FrontendCall implements InferenceCall {
             return;
         }
         if (body.isCompressed()) {
-            submitStep(data -> body.inflate(data, Limits.MAX_REQUEST_BYTES), this::readHead);
+            runStep(Step.INFLATE, false);
         } else {
             readHead();
         }
     }
 
     private void readHead() {
-        UnaryOperator<ByteBuf> step = data -> {
-            codec.readHead(data);
-            return data.retain();
-        };
-        runStep(codec.isHeadSmall(memory.getBuffer().readableBytes()), step, this::requestAdmission);
+        runStep(Step.READ_HEAD, codec.isHeadSmall(memory.getBuffer().readableBytes()));
     }
 
     private void requestAdmission() {
@@ -166,12 +173,14 @@ abstract class FrontendCall implements InferenceCall {
         if (isBufferSmall() && isCritical()) {
             connection.recordCriticalCall(arrivalNanos);
         }
-        runStep(isBufferSmall(), data -> codec.decodeInputs(data, getAllocator()), () -> {
-            // Shared contents keep the whole body allocated, so the reservation never shrinks here.
-            if (reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
-                handle.submitInputs(memory.takeBuffer());
-            }
-        });
+        runStep(Step.DECODE_INPUTS, isBufferSmall());
+    }
+
+    private void submitInputs() {
+        // Shared contents keep the whole body allocated, so the reservation never shrinks here.
+        if (reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
+            Objects.requireNonNull(handle).submitInputs(memory.takeBuffer());
+        }
     }
 
     private boolean isBufferSmall() {
@@ -190,34 +199,49 @@ abstract class FrontendCall implements InferenceCall {
             return;
         }
         memory.setBuffer(outputs.retainedSlice());
-        runStep(
-                isBufferSmall(),
-                batch -> codec.encodeReply(digest, batch, getReplyPrefixBytes(), getAllocator()),
-                () -> {
-                    if (reserveOrRefuse(memory.getBuffer().capacity())) {
-                        phase = Phase.WRITING;
-                        writeResult(memory.takeBuffer());
-                    }
-                });
+        resultDigest = digest;
+        runStep(Step.ENCODE_REPLY, isBufferSmall());
     }
 
-    /** Replaces the buffer with what {@code step} makes of it, and then runs {@code next}, unless the call has ended. */
-    private void runStep(boolean inline, UnaryOperator<ByteBuf> step, Runnable next) {
-        if (!inline) {
-            submitStep(step, next);
-        } else if (checkStep(memory.runStep(step))) {
-            next.run();
+    private void writeReply() {
+        if (reserveOrRefuse(memory.getBuffer().capacity())) {
+            phase = Phase.WRITING;
+            writeResult(memory.takeBuffer());
         }
     }
 
-    private void submitStep(UnaryOperator<ByteBuf> step, Runnable next) {
-        boolean submitted = memory.submitStep(modelName, isCritical(), step, error -> {
-            if (checkStep(error)) {
-                next.run();
-            }
-        });
-        if (!submitted) {
+    /** Replaces the buffer with what {@code next} makes of it, and then continues, unless the call has ended. */
+    private void runStep(Step next, boolean inline) {
+        step = next;
+        if (inline) {
+            finishStep(memory.runStep(this));
+        } else if (!memory.submitStep(modelName, isCritical(), this, this::finishStep)) {
             refuseForMemory();
+        }
+    }
+
+    /** Runs the current step, on any thread. */
+    @Override
+    public final ByteBuf apply(ByteBuf data) {
+        return switch (step) {
+            case INFLATE -> body.inflate(data, Limits.MAX_REQUEST_BYTES);
+            case READ_HEAD -> {
+                codec.readHead(data);
+                yield data.retain();
+            }
+            case DECODE_INPUTS -> codec.decodeInputs(data, getAllocator());
+            case ENCODE_REPLY -> codec.encodeReply(resultDigest, data, getReplyPrefixBytes(), getAllocator());
+        };
+    }
+
+    private void finishStep(@Nullable Throwable error) {
+        if (checkStep(error)) {
+            switch (step) {
+                case INFLATE -> readHead();
+                case READ_HEAD -> requestAdmission();
+                case DECODE_INPUTS -> submitInputs();
+                case ENCODE_REPLY -> writeReply();
+            }
         }
     }
 
