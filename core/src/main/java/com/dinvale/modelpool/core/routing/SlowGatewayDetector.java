@@ -117,7 +117,8 @@ public final class SlowGatewayDetector {
             startEjection(lastLagNanos);
         } else {
             slowWindowCount = isSlow(medianLagNanos) ? slowWindowCount + 1 : 0;
-            if (slowWindowCount >= MIN_SLOW_WINDOWS && (state != State.NEEDED || getNanosSinceChange() >= COOLDOWN_NANOS)) {
+            if (slowWindowCount >= MIN_SLOW_WINDOWS
+                    && (state != State.NEEDED || getNanosSinceChange() >= COOLDOWN_NANOS)) {
                 startEjection(medianLagNanos);
             }
         }

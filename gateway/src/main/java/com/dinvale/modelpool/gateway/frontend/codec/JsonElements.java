@@ -22,6 +22,8 @@ import tools.jackson.core.exc.JacksonIOException;
 
 /** The {@code data} array of a tensor. NaN and the infinities are written as strings, and read quoted or bare. */
 final class JsonElements {
+    private static final long EVERY_BYTE = 0x0101010101010101L;
+
     private JsonElements() {}
 
     /** Skips the array at the parser's token. Returns the byte offset of its only element if that is a string, else -1. */
@@ -116,27 +118,51 @@ final class JsonElements {
         if (quoteIndex < 0) {
             return -1;
         }
-        int endIndex = findByte(body, quoteIndex + 1, body.writerIndex(), '"');
-        return findByte(body, quoteIndex + 1, endIndex, '\\') < 0 ? endIndex - quoteIndex - 1 : -1;
+        int endIndex = findQuoteOrEscape(body, quoteIndex + 1);
+        return endIndex >= 0 && body.getByte(endIndex) == '"' ? endIndex - quoteIndex - 1 : -1;
     }
 
-    /** Like {@link ByteBuf#indexOf}, which on a composite buffer looks a component up for every eight bytes. */
-    private static int findByte(ByteBuf body, int startIndex, int endIndex, char value) {
-        if (!(body instanceof CompositeByteBuf composite)) {
-            return body.indexOf(startIndex, endIndex, (byte) value);
-        }
-        for (int index = startIndex; index < endIndex; ) {
-            int componentIndex = composite.toComponentIndex(index);
-            int offset = composite.toByteIndex(componentIndex);
-            ByteBuf component = composite.internalComponent(componentIndex);
-            int limit = Math.min(component.capacity(), endIndex - offset);
-            int foundIndex = component.indexOf(index - offset, limit, (byte) value);
-            if (foundIndex >= 0) {
-                return offset + foundIndex;
+    /** Returns the first index from {@code startIndex} on with a quote or a backslash, or -1. */
+    private static int findQuoteOrEscape(ByteBuf body, int startIndex) {
+        for (int index = startIndex; index < body.writerIndex(); ) {
+            // Within one component, the view needs no copy.
+            int endIndex = body.writerIndex();
+            if (body instanceof CompositeByteBuf composite) {
+                int componentIndex = composite.toComponentIndex(index);
+                endIndex = Math.min(
+                        endIndex,
+                        composite.toByteIndex(componentIndex)
+                                + composite.internalComponent(componentIndex).capacity());
             }
-            index = offset + limit;
+            int offset =
+                    findQuoteOrEscape(body.nioBuffer(index, endIndex - index).slice());
+            if (offset >= 0) {
+                return index + offset;
+            }
+            index = endIndex;
         }
         return -1;
+    }
+
+    /** One pass, eight bytes at a time. Two calls of {@link ByteBuf#indexOf} were 7% of a result's CPU time. */
+    private static int findQuoteOrEscape(ByteBuffer text) {
+        int offset = 0;
+        for (; offset <= text.limit() - Long.BYTES; offset += Long.BYTES) {
+            long word = text.getLong(offset);
+            if (hasZeroByte(word ^ (EVERY_BYTE * '"')) || hasZeroByte(word ^ (EVERY_BYTE * '\\'))) {
+                break;
+            }
+        }
+        for (; offset < text.limit(); offset++) {
+            if (text.get(offset) == '"' || text.get(offset) == '\\') {
+                return offset;
+            }
+        }
+        return -1;
+    }
+
+    private static boolean hasZeroByte(long word) {
+        return ((word - EVERY_BYTE) & ~word & (EVERY_BYTE << 7)) != 0;
     }
 
     private static boolean readFloatingPoint(JsonParser parser, String name, DataType dataType, ByteBuf target) {
