@@ -94,7 +94,7 @@ needed, and it overflowed at the aggregator.
   costs 0.93 s. An exact quota for bursts needs the tokens in one bucket, and the bound forbids a second copy.
 - A surge from far below the quota loses about 7% of `burst`: 0.08 points at one surge in 40 s, and more at a higher frequency.
 - 40 gateways at 90% of a quota with shares of 10 tokens still cost 3,600 messages a second.
-- Bursts of 200 at 30 ms got worse, from 2.6 to 11.8 points: a distant gateway keeps a share for a burst that is over.
+- Bursts of 200 at 30 ms got worse, from 2.6 to 11.8 points: a distant gateway keeps a share for a burst that is over (fixed; see the last section).
 
 ## Two gateway faults within ten seconds
 
@@ -107,4 +107,20 @@ requests in the 3 s after the kill were refused.
 
 The 10 s keep recurring bursts within 0.1 points of a central bucket, but a backlog does not recur. So an aggregator no longer starts them in the
 second after its own pause, and that test refuses nothing. The resumed gateway is the first to run short, and so normally the aggregator. If
-another one already is, the hold still starts.
+another one already is, the hold still starts. `quota-pause-backlog.md` replaced this rule.
+
+## Bursts at 30 ms
+
+A distant lender keeps its demand level, which decays over `burst / rate`. After a burst of 200 it therefore kept its whole share for
+about 0.3 s, and the next burst, at another gateway, lacked those tokens. It now keeps nothing once the time since its last request is
+ten mean intervals of the rate that the level implies. Points beyond one central bucket, mean of seeds 1 to 10:
+
+| Traffic | 22 ms, before | 22 ms, after | 30 ms, before | 30 ms, after |
+|---|---|---|---|---|
+| bursts of 200 | 10.55 | 1.69 | 10.75 | 2.34 |
+| on and off, 0.4 s period | 5.20 | 5.10 | 5.03 | 5.35 |
+| two gateways | 0.90 | 0.93 | 1.32 | 1.38 |
+
+The other 21 experiments are unchanged at 30 ms, and all 24 at 0.3, 3 and 100 ms (seeds 1 to 3). The first version also applied
+above 30 ms, where requests cannot wait: on and off went from 7.1 to 9.8 points at 100 ms, and bursts from 28.8 to 32.4 at 40 ms.
+Large pools are left out as a precaution: a gap of 7 ms in real traffic would change a loan there, and it gained no accuracy.

@@ -18,9 +18,13 @@ final class DemandMeter {
 
     private static final double HEADROOM_TOKENS = 2;
 
+    /** Poisson traffic has a gap of this many mean intervals about once in 20,000 requests. */
+    private static final double MAX_GAP_INTERVAL_COUNT = 10;
+
     private double decayPerNano;
     private double level;
     private long updatedNanos;
+    private long lastRequestNanos;
     private double peak;
     private double previousPeak;
     private double minimum;
@@ -33,6 +37,12 @@ final class DemandMeter {
     void recordRequests(int requestCount, long nowNanos) {
         level = getLevel(nowNanos) + requestCount;
         peak = Math.max(peak, level);
+        lastRequestNanos = nowNanos;
+    }
+
+    /** Whether the time since the last request is too long for the rate that the level implies. */
+    boolean hasBurstEnded(long nowNanos) {
+        return (nowNanos - lastRequestNanos) * decayPerNano * getLevel(nowNanos) > MAX_GAP_INTERVAL_COUNT;
     }
 
     /** A time before the last update stands for that update. */

@@ -132,6 +132,10 @@ final class ShareLoan {
             // The level lags behind a demand that has just begun.
             case QUOTA_PRESSURE_MEDIUM -> Math.max(demand.getPeak(nowNanos), level > 2 * minimum ? 2 * level : 0);
             case QUOTA_PRESSURE_HIGH -> {
+                // The next burst may come to another gateway. A large pool does not change loans for a short gap.
+                if (canWait() && !manager.isLargePool() && demand.hasBurstEnded(nowNanos)) {
+                    yield 0;
+                }
                 if (hasCostlyTokens() && Math.min(level / 2, getShareCapacity()) >= MIN_KEPT_CAPACITY) {
                     yield level;
                 }
