@@ -30,6 +30,12 @@ public record NamespaceNetwork(String name, int subnetIndex) {
     private static final int HOST_OFFSET = 2;
     private static final int FIRST_NODE_OFFSET = 3;
     static final int MAX_NODES = SUBNET_SIZE - FIRST_NODE_OFFSET - 1;
+    /**
+     * Both ends of every link have this address, so they need no ARP. Namespaces inherit {@code arp_ignore} from the
+     * host, and with a value of 1 the kernel answers no request for a point-to-point address.
+     */
+    private static final String MAC_ADDRESS = "02:00:00:00:00:01";
+
     private static final Path NAMESPACE_DIRECTORY = Path.of("/run/netns");
 
     /** Whether this process can create namespaces, which needs root and iproute2. */
@@ -108,7 +114,7 @@ public record NamespaceNetwork(String name, int subnetIndex) {
 
     private static List<String> configureInterface(String device, String address, String peerAddress) {
         return List.of(
-                "link set dev " + device + " addrgenmode none",
+                "link set dev " + device + " addrgenmode none arp off address " + MAC_ADDRESS,
                 "address add " + address + " peer " + peerAddress + " dev " + device,
                 "link set dev " + device + " up");
     }
