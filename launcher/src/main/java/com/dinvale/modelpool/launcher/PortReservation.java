@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class PortReservation implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 1 + 21 * NodeLocation.PORT_COUNT;
-    private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+    private static final int DEFAULT_END_PORT = 32_768;
+    private static final int MIN_BLOCK_COUNT = 64;
+    private static final int END_PORT = selectEndPort(Path.of("/proc/sys/net/ipv4/ip_local_port_range"));
+    private static final int BLOCK_COUNT = (END_PORT - FIRST_PORT) / BLOCK_SIZE;
 
     private final Set<Integer> assignedPorts;
     private final List<ServerSocket> heldSockets = new ArrayList<>();
@@ -31,11 +36,24 @@ public final class PortReservation implements AutoCloseable {
         this.assignedPorts = assignedPorts;
     }
 
+    /** Returns where the ephemeral range of {@code rangeFile} begins, or the default if that leaves too few ports. */
+    static int selectEndPort(Path rangeFile) {
+        try {
+            int firstEphemeralPort =
+                    Integer.parseInt(Files.readAllLines(rangeFile).getFirst().replaceFirst("\\s.*", ""));
+            return firstEphemeralPort < FIRST_PORT + MIN_BLOCK_COUNT * BLOCK_SIZE
+                    ? DEFAULT_END_PORT
+                    : Math.min(firstEphemeralPort, DEFAULT_END_PORT);
+        } catch (IOException e) {
+            return DEFAULT_END_PORT;
+        }
+    }
+
     /** Returns the first of {@link NodeLocation#PORT_COUNT} consecutive free ports. */
     public int reservePorts() {
         while (nextPort == blockEnd) {
             if (triedBlockCount == BLOCK_COUNT) {
-                throw new OperationFailedException("too few free ports from " + FIRST_PORT + " to 32767");
+                throw new OperationFailedException("too few free ports from " + FIRST_PORT + " to " + (END_PORT - 1));
             }
             claimBlock(FIRST_PORT + (firstBlock + triedBlockCount++) % BLOCK_COUNT * BLOCK_SIZE);
         }
