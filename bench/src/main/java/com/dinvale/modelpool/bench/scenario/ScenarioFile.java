@@ -35,6 +35,7 @@ public final class ScenarioFile {
             "reload-storm",
             "restart-storm",
             "retry-storm",
+            "month-end-no-faults",
             "month-end-no-surge",
             "month-end-unprotected",
             "gateway-failure",
