@@ -7,6 +7,9 @@ package com.dinvale.modelpool.core.transfer;
  * <p>Real networks also have delay that no sender causes. It must not slow a transfer, so delay counts only once it has
  * lasted many round trips, a minimum window grows with the base round trip, and the rate has a floor at a share of the
  * measured throughput.
+ *
+ * <p>A receiver that is not reading also delays its acknowledgements, and then acknowledges everything at once. No queue
+ * drains that fast, so such a stall is recognized when it ends: its decreases are undone, and the next delay must last longer.
  */
 public final class DelayPacer {
     public static final long MAX_BYTES_PER_SECOND = Integer.MAX_VALUE;
@@ -20,6 +23,14 @@ public final class DelayPacer {
     private static final int PERSISTENCE_BASE_ROUND_TRIPS = 24;
     private static final long MIN_WINDOW_BYTES = 16 << 10;
     private static final double MIN_WINDOW_BYTES_PER_BASE_NANO = 0.4;
+
+    /** A stall ends with the bytes in flight falling this many times faster than they were sent. */
+    private static final double STALL_DRAIN_RATIO = 2;
+    /** The bytes in flight also fall to this share within one sample. */
+    private static final double STALL_REMAINDER_SHARE = 0.25;
+
+    private static final long MAX_STALL_NANOS = 40_000_000;
+    private static final double STALL_DECAY = 0.7;
 
     private static final long THROUGHPUT_WINDOW_NANOS = 200_000_000;
     private static final double THROUGHPUT_DECAY = 0.95;
@@ -50,6 +61,13 @@ public final class DelayPacer {
     /** The highest recent throughput, in bytes per second. */
     private double bestThroughput;
 
+    /** The longest recent stall of the receiver. */
+    private long stallNanos;
+    /** The values of {@code bytesPerSecond} and {@code clearSamples} before the current delay. */
+    private double undoBytesPerSecond;
+
+    private int undoClearSamples;
+
     private long windowNanos;
     private long windowBytes;
 
@@ -59,21 +77,32 @@ public final class DelayPacer {
         long growthBytes = inFlightBytes - previousInFlightBytes;
         previousInFlightBytes = inFlightBytes;
         updateThroughput(elapsedNanos, growthBytes);
+        if (delayedNanos > 0
+                && -growthBytes > STALL_DRAIN_RATIO * undoBytesPerSecond * elapsedNanos / 1e9
+                && inFlightBytes <= STALL_REMAINDER_SHARE * (inFlightBytes - growthBytes)) {
+            stallNanos = Math.clamp(delayedNanos + elapsedNanos, stallNanos, MAX_STALL_NANOS);
+            delayedNanos = 0;
+            bytesPerSecond = undoBytesPerSecond;
+            clearSamples = undoClearSamples;
+        }
 
         long limitNanos = baseNanos + Math.max(MIN_TARGET_NANOS, TARGET_BASE_ROUND_TRIPS * baseNanos);
         boolean smallWindow = inFlightBytes <= Math.max(MIN_WINDOW_BYTES, MIN_WINDOW_BYTES_PER_BASE_NANO * baseNanos);
         // The smoothed round trip lags, and the bytes in flight do not. But the kernel sends in bursts, so a full
-        // window
-        // counts only once the round trip has begun to rise as well.
+        // window counts only once the round trip has begun to rise as well.
         boolean windowFull = inFlightBytes > bytesPerSecond * limitNanos / 1e9;
         if (smallWindow || (!windowFull && smoothedRoundTripNanos <= limitNanos)) {
             delayedNanos = 0;
             increaseRate();
             return getBytesPerSecond();
         }
+        if (delayedNanos == 0) {
+            undoBytesPerSecond = bytesPerSecond;
+            undoClearSamples = clearSamples;
+        }
         delayedNanos += elapsedNanos;
         clearSamples = Math.min(clearSamples, CAUTIOUS_SAMPLES);
-        if (delayedNanos > PERSISTENCE_BASE_ROUND_TRIPS * baseNanos
+        if (delayedNanos > Math.max(stallNanos, PERSISTENCE_BASE_ROUND_TRIPS * baseNanos)
                 && smoothedRoundTripNanos > (windowFull ? (baseNanos + limitNanos) / 2 : 2 * limitNanos)) {
             // What was sent and did not add to the bytes in flight has been delivered.
             decreaseRate(
@@ -90,6 +119,7 @@ public final class DelayPacer {
         if (windowNanos >= THROUGHPUT_WINDOW_NANOS) {
             bestThroughput = Math.max(
                     THROUGHPUT_DECAY * bestThroughput, Math.min(bytesPerSecond, windowBytes * 1e9 / windowNanos));
+            stallNanos = (long) (STALL_DECAY * stallNanos);
             windowNanos = 0;
             windowBytes = 0;
         }

@@ -58,6 +58,42 @@ class DelayPacerTest {
         assertThat(result.meanQueueSeconds()).isLessThan(maxQueueSeconds);
     }
 
+    /** The link has no limit. The receiver stops reading, and so acknowledging, while it stores each 2 MiB. */
+    @ParameterizedTest
+    @CsvSource({"3", "7", "15"})
+    void aReceiverThatStallsIsNotSlowedFurther(int stallSampleCount) {
+        DelayPacer pacer = new DelayPacer();
+        pacer.recordRoundTrip(50_000);
+        long stepNanos = pacer.getSampleNanos();
+        long blockBytes = 2 << 20;
+        long unstoredBytes = 0;
+        long inFlightBytes = 0;
+        long smoothedNanos = 50_000;
+        int remainingStallSamples = 0;
+        int stalledSampleCount = 0;
+        int sampleCount = 5000;
+        for (int sample = 0; sample < sampleCount; sample++) {
+            long sentBytes =
+                    Math.min(blockBytes - inFlightBytes, pacer.getBytesPerSecond() * stepNanos / 1_000_000_000);
+            pacer.recordSent(sentBytes);
+            inFlightBytes += sentBytes;
+            if (remainingStallSamples > 0) {
+                remainingStallSamples--;
+                stalledSampleCount++;
+            } else {
+                long roundTripNanos = inFlightBytes > sentBytes ? stallSampleCount * stepNanos : 50_000;
+                smoothedNanos += (roundTripNanos - smoothedNanos) / 2;
+                unstoredBytes += inFlightBytes;
+                inFlightBytes = 0;
+                remainingStallSamples = (int) (unstoredBytes / blockBytes) * stallSampleCount;
+                unstoredBytes %= blockBytes;
+            }
+            pacer.updateRate(stepNanos, smoothedNanos, inFlightBytes);
+        }
+        double maxStalledShare = stallSampleCount / (stallSampleCount + 1.0);
+        assertThat((double) stalledSampleCount / sampleCount).isGreaterThan(0.9 * maxStalledShare);
+    }
+
     @Test
     void endlessDelayCannotStopATransfer() {
         DelayPacer pacer = new DelayPacer();
