@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** A store, a tracker and workers' artifact services in one process, on real sockets and files. */
-final class TransferFleet implements AutoCloseable {
+public final class TransferFleet implements AutoCloseable {
     static final String TOKEN = "test-token";
 
     final NodeLoop loop = new NodeLoop("fleet");
@@ -90,7 +90,7 @@ final class TransferFleet implements AutoCloseable {
                 () -> tracker.getCachingWorkers(artifact.getDigest()).size() == count));
     }
 
-    static void waitUntil(BooleanSupplier condition) {
+    public static void waitUntil(BooleanSupplier condition) {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() > deadline) {

@@ -104,8 +104,8 @@ final class CacheEntry {
         return manifest;
     }
 
-    void startWriting(ChunkManifest approved) throws IOException {
-        writer = new ChunkWriter(partialFile, approved);
+    void startWriting(ChunkManifest approved, PagePrefaulter prefaulter) throws IOException {
+        writer = new ChunkWriter(partialFile, approved, prefaulter);
         manifest = approved;
         List.copyOf(subscribers).forEach(subscriber -> subscriber.onManifest(approved));
     }

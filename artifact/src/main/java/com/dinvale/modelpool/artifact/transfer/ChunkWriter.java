@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import static com.dinvale.modelpool.artifact.transfer.PagePrefaulter.HUGE_PAGE_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,16 +17,16 @@ import java.util.BitSet;
  * A model process then maps the block with one page table entry instead of 512; see journal/huge-pages.md.
  */
 final class ChunkWriter implements AutoCloseable {
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
-
     private final FileChannel file;
     private final ChunkManifest manifest;
+    private final PagePrefaulter prefaulter;
     /** The chunks that take up disk space, with their data or with padding. */
     private final BitSet allocatedChunks = new BitSet();
 
-    ChunkWriter(Path path, ChunkManifest manifest) throws IOException {
+    ChunkWriter(Path path, ChunkManifest manifest, PagePrefaulter prefaulter) throws IOException {
         file = FileChannel.open(path, CREATE_NEW, WRITE);
         this.manifest = manifest;
+        this.prefaulter = prefaulter;
     }
 
     /** May be repeated after a failure. */
@@ -39,6 +40,7 @@ final class ChunkWriter implements AutoCloseable {
             ByteBuffer[] block =
                     index < siblingIndex ? new ByteBuffer[] {data, padding} : new ByteBuffer[] {padding, data};
             file.position(offset - offset % HUGE_PAGE_BYTES);
+            prefaulter.supplyPage();
             while (block[1].hasRemaining()) {
                 file.write(block);
             }

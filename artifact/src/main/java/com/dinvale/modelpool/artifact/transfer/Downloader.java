@@ -19,6 +19,7 @@ final class Downloader {
     private final StoreEndpoint store;
     private final ArtifactCache cache;
     private final ChunkVerifier verifier;
+    private final PagePrefaulter prefaulter;
     private final TransferMetrics metrics;
     private final Consumer<TrackerRequest> tracker;
     private final BandwidthCap cap;
@@ -33,11 +34,13 @@ final class Downloader {
             TransferSettings settings,
             ArtifactCache cache,
             ChunkVerifier verifier,
+            PagePrefaulter prefaulter,
             TransferMetrics metrics,
             Consumer<TrackerRequest> tracker) {
         this.transport = transport;
         this.cache = cache;
         this.verifier = verifier;
+        this.prefaulter = prefaulter;
         this.metrics = metrics;
         this.tracker = tracker;
         scheme = settings.scheme();
@@ -166,6 +169,10 @@ final class Downloader {
 
     ChunkVerifier getVerifier() {
         return verifier;
+    }
+
+    PagePrefaulter getPrefaulter() {
+        return prefaulter;
     }
 
     TransferMetrics getMetrics() {

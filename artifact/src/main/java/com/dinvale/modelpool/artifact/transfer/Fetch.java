@@ -234,7 +234,7 @@ final class Fetch implements ChunkSource.Listener {
             manifest = ChunkManifest.decodeApproved(encoded, artifact);
             picker = new ChunkPicker(manifest.getChunkCount());
             stalledTicks = 0;
-            entry.startWriting(manifest);
+            entry.startWriting(manifest, downloader.getPrefaulter());
         } catch (OperationFailedException e) {
             onFailed(source, "its copy is corrupt: " + e.getMessage(), true);
         } catch (IOException e) {

@@ -55,7 +55,8 @@ public final class TransferEngine {
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
         Transport transport = new Transport(loop, node.security());
         verifier = new ChunkVerifier(loop, threadInitializer);
-        downloader = new Downloader(transport, settings, cache, verifier, metrics, tracker);
+        downloader = new Downloader(
+                transport, settings, cache, verifier, new PagePrefaulter(threadInitializer), metrics, tracker);
         PeerServer server = new PeerServer(loop, settings, cache, metrics);
         listener = transport.listen(
                 node.getListenAddress(settings.port()),
