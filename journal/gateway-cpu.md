@@ -52,8 +52,25 @@ No server reaches either goal over HTTP/1.1 here. Only multiplexing does.
 - REST over HTTP/2 is on the gRPC port, which already has the limits for streams. ALPN on the REST port would have moved
   existing clients to HTTP/2 unasked. A REST refusal has a body, and a body is subject to flow control: a client with a
   closed window could have made the gateway hold one per stream without a reservation. Such a refusal now has no body.
-- Not tried: a timer queue of primitive deadlines (three timers per request are 7% of a gRPC result). The rest of the
-  profile is flat.
+
+### Second round
+
+Two processes of each variant, six runs of 1.5 s, on a busy machine. Two processes of one variant differed by up to 4%.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| No capturing lambdas in `FrontendCall`'s steps and `NodeLoop`'s timers | gRPC results 7%, REST over HTTP/2 2 to 5%, HTTP/1.1 none | Yes |
+| One pass over a JSON string for its end and its escapes | REST over HTTP/2 3%, HTTP/1.1 1.5%; 6.6% of the profile became 3.0% | Yes |
+| The JDK's UTF-8 encoder for protobuf texts | Within the spread; 3.9% of the profile became 2.0% | Yes |
+| No flush after each HTTP/2 read, only at the end of the iteration | Results 0 to 4%; refusals cost 4 to 9% more | No |
+| `-XX:-C1ProfileBranches` in place of the trap limits | 5 to 6% (one process each) | No |
+
+- I expected C2 to prune no branch without a branch profile, and to keep its intrinsics. It still prunes, probably from the
+  interpreter's counts, and type checks trap too. In the 15 s from the surge of `month-end-standby` (scale 0.1, one gateway) it logged
+  about 30 deoptimizations, against 39 without any flag and 3 with the trap limits.
+- Not tried: a timer queue of primitive deadlines. The three timers are now 4% of a gRPC result, and every node would depend on it.
+- HTTP/1.1 parsing is not the gap to HAProxy: it is 4% of a result and 6% of a refusal. The kernel has 49% and 67%, mostly
+  in the `send` that wakes the client. Of a refusal, 5% is the `ReadScheduler`'s `epoll_ctl`. The rest of the profile is flat.
 
 ## Result
 

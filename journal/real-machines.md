@@ -119,7 +119,7 @@ Four gateways rarely include a bad host, and 40 usually do. So at commit 6296c58
 | From the leader's kill to planning | 4.1 s | | 4.2 s |
 | Replica changes in the 15 s after the kill | 12 | | 599 |
 
-- **The size of the pool costs 8 ms at p99, and one starved gateway costs more.** Over all requests, the goal of 10 ms is missed. A slow gateway stays ready, so clients keep sending it a fortieth of the receipts, which is more than the 1% that P2 allows. The next thing to try is a gateway that reports itself not ready while its loop lags, or clients that prefer fast gateways.
+- **The size of the pool costs 8 ms at p99, and one starved gateway costs more.** Over all requests, the goal of 10 ms is missed. A slow gateway stays ready, so clients keep sending it a fortieth of the receipts, which is more than the 1% that P2 allows. [slow-gateway.md](slow-gateway.md) has the remedy, which has not run at this size.
 - **ZGC stays off.** I expected it to close most of the gap. It gained 1.7 ms, which one run cannot tell from noise, for 8% more CPU and 240 MiB.
 - The ZGC run had bursts of 500 to 700 replica changes in 5 s under steady load, before and after the failover. The starved gateway's late reports are a guess at the cause; it was not analysed.
 
