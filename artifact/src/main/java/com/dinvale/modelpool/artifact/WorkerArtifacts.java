@@ -23,6 +23,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final Executor workerLoop;
     private final TransferEngine engine;
     private final TransferWarmUp warmUp;
+    private final boolean cacheEnabled;
     private volatile boolean closed;
 
     /**
@@ -36,6 +37,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             Consumer<TrackerRequest> tracker,
             Runnable threadInitializer) {
         this.workerLoop = workerLoop;
+        cacheEnabled = settings.cacheEnabled();
         try {
             engine = new TransferEngine(
                     loop,
@@ -75,6 +77,14 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
                 workerLoop);
         submitTask(() -> engine.acquireArtifact(artifact, priority, lease.verified));
         return lease;
+    }
+
+    /** Fetches {@code artifact} into the cache at the lowest priority, unless the cache is disabled. */
+    public void prefetchArtifact(ApprovedArtifact artifact) {
+        if (cacheEnabled) {
+            ArtifactLease lease = acquire(artifact, Priority.BULK);
+            lease.getFile().whenComplete((file, cause) -> lease.release());
+        }
     }
 
     /** A leader has welcomed the worker. */

@@ -33,6 +33,18 @@ class ArtifactCacheTest {
     }
 
     @Test
+    void prefetchedArtifactLoadsWithoutAFetch() throws IOException {
+        ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
+        Worker worker = startWorker(SIZE);
+        worker.prefetch(artifact);
+        fleet.waitForHolders(artifact, 1);
+        fleet.stopStore();
+
+        assertThat(worker.load(artifact).getFile().join()).hasSameBinaryContentAs(fleet.directory.resolve("input-1"));
+        assertThat(worker.readCounter("received.bytes")).isEqualTo(SIZE);
+    }
+
+    @Test
     void restartFetchesNothingAndDeletesPartialFiles() throws IOException {
         ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
         Worker first = startWorker(SIZE);

@@ -211,6 +211,10 @@ public final class TransferFleet implements AutoCloseable {
             return loop.callAndWait(() -> artifacts.acquire(artifact, priority));
         }
 
+        void prefetch(ApprovedArtifact artifact) {
+            runOnLoop(() -> artifacts.prefetchArtifact(artifact));
+        }
+
         /** Acquires the artifact and waits for its file. */
         ArtifactLease load(ApprovedArtifact artifact) {
             ArtifactLease lease = acquire(artifact, Priority.STANDARD);

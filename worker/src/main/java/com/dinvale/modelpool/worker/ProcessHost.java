@@ -26,6 +26,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     }
 
     @Override
+    public void prefetchArtifact(ApprovedArtifact artifact) {
+        artifacts.prefetchArtifact(artifact);
+    }
+
+    @Override
     public Instance<ByteBuf> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
         ModelProcess process = processes.createProcess(model, events);

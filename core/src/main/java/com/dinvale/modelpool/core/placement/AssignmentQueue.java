@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -69,6 +70,11 @@ final class AssignmentQueue {
         }
     }
 
+    void addPrefetch(WorkerState worker, ApprovedArtifact artifact) {
+        worker.pendingPrefetches.add(artifact);
+        changedWorkers.add(worker);
+    }
+
     void flushUrgent() {
         flushFirst(urgentWorkers, Integer.MAX_VALUE);
     }
@@ -106,7 +112,8 @@ final class AssignmentQueue {
         Assignment.Builder assignment = Assignment.newBuilder()
                 .setTerm(term)
                 .setSequence(lastSequence)
-                .addAllEvictions(worker.pendingEvictions);
+                .addAllEvictions(worker.pendingEvictions)
+.addAllPrefetches(worker.pendingPrefetches);
         for (Replica replica : worker.changedReplicas) {
             assignment.addReplicas(replica.toDesired());
             replica.sentClass = replica.replicaClass;
@@ -117,6 +124,7 @@ final class AssignmentQueue {
 
     void discardChanges(WorkerState worker) {
         worker.pendingEvictions.clear();
+        worker.pendingPrefetches.clear();
         worker.changedReplicas.clear();
         urgentWorkers.remove(worker);
         loadingWorkers.remove(worker);

@@ -17,6 +17,9 @@ final class CandidateScorer {
     private static final double MISSING_SLOTS_COST = 200;
     private static final double LOAD_COST = 100;
     private static final double RECENT_FAILURE_COST = 50;
+    /** A fetch prolongs the gap in a critical reserve. Less than the cost of evicting an elastic replica. */
+    private static final double CRITICAL_CACHE_BONUS = 35;
+
     private static final double IDLE_SLOTS_BONUS = 25;
     private static final double CONTENTION_COST = 12;
     private static final double CACHE_BONUS = 5;
@@ -88,7 +91,9 @@ final class CandidateScorer {
         // Slots that the largest model cannot use are worth taking, however few they are.
         cost += packingCost < 0 ? 0 : computeShortfallCost(worker);
         cost += backoff == null || backoff.isExpired(nowNanos) ? 0 : RECENT_FAILURE_COST;
-        cost -= cachingWorkers.contains(worker.id) ? CACHE_BONUS : 0;
+        if (cachingWorkers.contains(worker.id)) {
+            cost -= model.isCritical() && request.isPinned() ? CRITICAL_CACHE_BONUS : CACHE_BONUS;
+        }
         return new Candidate(worker, null, victims.replicas(), inheritsReserve, cost);
     }
 

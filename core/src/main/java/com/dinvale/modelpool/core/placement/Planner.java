@@ -43,6 +43,7 @@ public final class Planner {
     private final ReservePlanner reservePlanner;
     private final ElasticPlanner elasticPlanner;
     private final StandbyPlanner standbyPlanner;
+    private final PrefetchPlanner prefetchPlanner;
     private final long startNanos;
     private long lastRoundNanos;
     private long lastStandbyNanos;
@@ -65,6 +66,7 @@ public final class Planner {
         reservePlanner = new ReservePlanner(cluster, placer);
         elasticPlanner = new ElasticPlanner(cluster, placer, coldStarts);
         standbyPlanner = new StandbyPlanner(cluster, placer);
+        prefetchPlanner = new PrefetchPlanner(cluster, cachingWorkers);
         startNanos = scheduler.getNanos();
         lastRoundNanos = startNanos;
         lastStandbyNanos = startNanos;
@@ -175,6 +177,7 @@ public final class Planner {
         if (nowNanos - lastStandbyNanos >= STANDBY_PERIOD_NANOS && !placer.isExhausted()) {
             lastStandbyNanos = nowNanos;
             standbyPlanner.planStandby();
+            prefetchPlanner.planPrefetches();
         }
         cluster.assignments.flushRound(cluster.workers.size());
     }

@@ -20,7 +20,8 @@ final class StandbyPlanner {
         this.placer = placer;
     }
 
-    private static int getFailoverCount(ModelState model) {
+    /** Returns how many pinned replicas the pool is prepared to replace at once. */
+    static int getFailoverCount(ModelState model) {
         return model.isCritical() ? Math.ceilDiv(model.getReserveReplicas(), 4) : 0;
     }
 

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -29,6 +30,11 @@ final class WorkerState {
     final List<Replica> replicas = new ArrayList<>(4);
     final Set<Replica> changedReplicas = new LinkedHashSet<>();
     final List<Eviction> pendingEvictions = new ArrayList<>();
+    final List<ApprovedArtifact> pendingPrefetches = new ArrayList<>(0);
+
+    /** When each digest was last prefetched in this session. */
+    final Map<String, Long> prefetchNanosByDigest = new HashMap<>();
+
     final Map<String, Backoff> backoffsByModel = new HashMap<>();
 
     @Nullable

@@ -35,6 +35,7 @@ final class WorkerTracker {
             lastJoinNanos = cluster.getNanos();
         }
         cluster.assignments.discardChanges(worker);
+        worker.prefetchNanosByDigest.clear();
         worker.spec = spec;
         worker.connected = true;
         worker.connectedNanos = cluster.getNanos();

@@ -12,6 +12,9 @@ public interface ReplicaHost<P> {
     /** Starts fetching {@code artifact}. */
     Instance<P> createInstance(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events);
 
+    /** Starts fetching {@code artifact} into the cache. A host without a cache does nothing. */
+    default void prefetchArtifact(ApprovedArtifact artifact) {}
+
     /** One replica's artifact and process. */
     interface Instance<P> extends ReplicaExecutor<P> {
         /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */

@@ -135,6 +135,7 @@ final class Residency<P> {
                         .thenComparingInt(desired -> -desired.getReplicaClassValue()))
                 .toList()
                 .forEach(desired -> applyDesired(desired, policy));
+        assignment.getPrefetchesList().forEach(host::prefetchArtifact);
     }
 
     private @Nullable Replica findReplica(DesiredReplica desired) {

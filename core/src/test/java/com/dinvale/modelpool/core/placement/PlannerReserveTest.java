@@ -83,6 +83,42 @@ class PlannerReserveTest {
     }
 
     @Test
+    void replacesACriticalReplicaFromAPrefetchedArtifact() {
+        startPool(40, createCritical(8, 8).setStandbyReplicas(0));
+        pool.advanceSeconds(10);
+        Set<String> caching = Set.copyOf(pool.getCachingWorkers("critical.0"));
+        assertThat(pool.prefetchCount).isEqualTo(4);
+        assertThat(caching).hasSize(12);
+
+        pool.listHolders("critical").subList(0, 2).forEach(SimulatedWorker::kill);
+        pool.advanceSeconds(10);
+
+        assertThat(pool.listHolders("critical")).hasSize(8).allMatch(worker -> caching.contains(worker.id));
+        assertThat(pool.prefetchCount).isEqualTo(6);
+    }
+
+    @Test
+    void prefetchesNothingForStandbyReplicasOrOtherPriorities() {
+        startPool(
+                40,
+                createCritical(8, 8).setStandbyReplicas(2),
+                pool.createModel("shared", Priority.STANDARD, 256, 20, 4, 8).setStandbyReplicas(0));
+        pool.advanceSeconds(10);
+
+        assertThat(pool.prefetchCount).isZero();
+    }
+
+    @Test
+    void doesNotRepeatAFailedPrefetchAtOnce() {
+        startPool(4, createCritical(4, 4).setStandbyReplicas(0));
+        pool.unfetchingWorkers.add("worker-4");
+        pool.addWorkers(1, SPEC);
+        pool.advanceSeconds(60);
+
+        assertThat(pool.prefetchCount).isEqualTo(1);
+    }
+
+    @Test
     void shortPauseStartsNoLoad() {
         startPool(20, createCritical(8, 8), pool.createModel("shared", Priority.STANDARD, 256, 20, 4, 8));
         int loadCount = pool.loadCount;

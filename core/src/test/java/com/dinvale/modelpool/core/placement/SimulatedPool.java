@@ -59,6 +59,7 @@ final class SimulatedPool {
 
     int startingCount;
     int loadCount;
+    int prefetchCount;
     int evictionCount;
 
     /** Runs each planning round. */

@@ -28,6 +28,7 @@ final class SimulatedWorker {
     private static final long LINK_NANOS = 1_000_000;
     private static final long FETCH_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long START_STEP_NANOS = 50_000_000;
+    private static final long PREFETCH_NANOS = 1_000_000_000;
     private static final long EXIT_NANOS = 20_000_000;
 
     final String id;
@@ -54,7 +55,7 @@ final class SimulatedWorker {
         this.pool = pool;
         this.id = id;
         this.spec = spec;
-        core = new WorkerCore<>(id, spec, scheduler, this::createInstance, new NoPayloads(), this::sendReport);
+        core = new WorkerCore<>(id, spec, scheduler, new Host(), new NoPayloads(), this::sendReport);
         scheduler.schedule(
                 pool.random.nextLong(HEARTBEAT_NANOS),
                 () -> scheduler.scheduleRepeating(HEARTBEAT_NANOS, () -> sendMessage(NodeMessage.newBuilder())));
@@ -173,7 +174,7 @@ final class SimulatedWorker {
     }
 
     private ReplicaHost.Instance<String> createInstance(
-            ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, ReplicaHost.Events events) {
+            ModelPolicy model, ApprovedArtifact artifact, ReplicaHost.Events events) {
         pool.loadCount++;
         String digest = artifact.getDigest();
         boolean cached = pool.getCachingWorkers(digest).contains(id);
@@ -235,6 +236,22 @@ final class SimulatedWorker {
                 scheduler.schedule(0, onReply);
             }
         };
+    }
+
+    private final class Host implements ReplicaHost<String> {
+        @Override
+        public Instance<String> createInstance(
+                ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
+            return SimulatedWorker.this.createInstance(model, artifact, events);
+        }
+
+        @Override
+        public void prefetchArtifact(ApprovedArtifact artifact) {
+            pool.prefetchCount++;
+            if (!pool.unfetchingWorkers.contains(id)) {
+                scheduler.schedule(PREFETCH_NANOS, () -> pool.getCachingWorkers(artifact.getDigest()).add(id));
+            }
+        }
     }
 
     private static final class NoPayloads implements Payloads<String> {
