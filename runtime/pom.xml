@@ -10,6 +10,10 @@
   <description>Model processes</description>
   <dependencies>
     <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.dinvale.modelpool</groupId>
       <artifactId>modelpool-api</artifactId>
       <version>${project.version}</version>

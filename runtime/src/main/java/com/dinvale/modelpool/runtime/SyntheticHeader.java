@@ -1,37 +1,42 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import java.io.IOException;
+import java.io.StringReader;
 import com.dinvale.modelpool.api.InvalidInputException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** The first line of a synthetic artifact. {@code burn}: a request costs thread CPU time; otherwise it waits. */
 record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
     private static final double MAX_MILLIS = 3_600_000;
 
+    /** Uses Gson, because initializing Jackson would be a fifth of a process's start (journal/start-permits.md). */
     static SyntheticHeader parseHeader(byte[] line) {
         long computeNanos = -1;
         long loadNanos = 0;
         String compute = "burn";
-        try (JsonParser parser = new JsonFactory().createParser(ObjectReadContext.empty(), line)) {
-            if (parser.nextToken() != JsonToken.START_OBJECT) {
+        try (JsonReader reader = new JsonReader(new StringReader(new String(line, UTF_8)))) {
+            reader.setStrictness(Strictness.STRICT);
+            if (reader.peek() != JsonToken.BEGIN_OBJECT) {
                 throw new InvalidInputException("the first line of a synthetic artifact must be a JSON object");
             }
-            while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
-                String name = parser.currentName();
-                parser.nextToken();
+            reader.beginObject();
+            while (reader.hasNext()) {
+                String name = reader.nextName();
                 switch (name) {
-                    case "compute_ms" -> computeNanos = readNanos(parser, name);
-                    case "load_ms" -> loadNanos = readNanos(parser, name);
-                    case "compute" -> compute = parser.getString();
-                    default -> parser.skipChildren();
+                    case "compute_ms" -> computeNanos = readNanos(reader, name);
+                    case "load_ms" -> loadNanos = readNanos(reader, name);
+                    case "compute" -> compute = readText(reader);
+                    default -> reader.skipValue();
                 }
             }
-        } catch (JacksonException e) {
+        } catch (IOException e) {
+            // Further lines of the message refer to Gson's own documentation.
             throw new InvalidInputException(
-                    "the first line of a synthetic artifact is not JSON: " + e.getOriginalMessage(), e);
+                    "the first line of a synthetic artifact is not JSON: " + String.valueOf(e.getMessage()).split("\n", -1)[0], e);
         }
         if (computeNanos < 0) {
             throw new InvalidInputException("the synthetic artifact's header has no compute_ms");
@@ -42,11 +47,23 @@ record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
         return new SyntheticHeader(computeNanos, loadNanos, compute.equalsIgnoreCase("burn"));
     }
 
-    private static long readNanos(JsonParser parser, String name) {
-        if (!parser.currentToken().isNumeric() || parser.getDoubleValue() < 0 || parser.getDoubleValue() > MAX_MILLIS) {
-            throw new InvalidInputException(
-                    name + " is '" + parser.getString() + "'; expected a number from 0 to " + (long) MAX_MILLIS);
+    private static long readNanos(JsonReader reader, String name) throws IOException {
+        boolean numeric = reader.peek() == JsonToken.NUMBER;
+        String text = readText(reader);
+        double millis = numeric ? Double.parseDouble(text) : -1;
+        if (millis < 0 || millis > MAX_MILLIS) {
+            throw new InvalidInputException(name + " is '" + text + "'; expected a number from 0 to " + (long) MAX_MILLIS);
         }
-        return Math.round(parser.getDoubleValue() * 1e6);
+        return Math.round(millis * 1e6);
+    }
+
+    /** Returns a string's or a number's text, and the kind of any other value. */
+    private static String readText(JsonReader reader) throws IOException {
+        JsonToken token = reader.peek();
+        if (token == JsonToken.STRING || token == JsonToken.NUMBER) {
+            return reader.nextString();
+        }
+        reader.skipValue();
+        return token.name();
     }
 }

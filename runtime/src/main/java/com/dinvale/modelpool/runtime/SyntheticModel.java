@@ -13,12 +13,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.nio.MappedByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
 /** A model with a chosen size, load time and compute time. It answers with the SHA-256 of its header and the input. */
 final class SyntheticModel implements Model {
     private static final int MAX_HEADER_BYTES = 1 << 20;
+    private static final int REGION_BYTES = 1 << 30;
     private static final int WARM_UP_INPUT_BYTES = 8 << 10;
     private static final Signature SIGNATURE = new Signature(
             "synthetic",
@@ -30,25 +33,32 @@ final class SyntheticModel implements Model {
 
     private final SyntheticHeader header;
 
+    /** Keeps the artifact mapped. One {@link MemorySegment} would do, but its first use generates classes for 10 ms. */
+    private final List<MappedByteBuffer> regions = new ArrayList<>();
+
     /** Makes the artifact, and {@code memoryBytes} in all, resident for the life of the process. */
     SyntheticModel(Path artifact, long memoryBytes) throws IOException {
-        MemorySegment contents;
+        long sizeBytes;
         try (FileChannel file = FileChannel.open(artifact)) {
-            contents = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.global());
+            sizeBytes = file.size();
+            byte[] headerLine = readFirstLine(mapRegion(file, 0, MAX_HEADER_BYTES));
+            headerDigest.update(headerLine);
+            header = SyntheticHeader.parseHeader(headerLine);
+            for (long offset = 0; offset < sizeBytes; offset += REGION_BYTES) {
+                regions.add(mapRegion(file, offset, REGION_BYTES).load());
+            }
         }
-        byte[] headerLine = readFirstLine(contents);
-        headerDigest.update(headerLine);
-        header = SyntheticHeader.parseHeader(headerLine);
-        contents.load();
-        if (memoryBytes > contents.byteSize()) {
+        if (memoryBytes > sizeBytes) {
             // Allocation writes zeros, which makes every page resident.
-            Arena.global().allocate(memoryBytes - contents.byteSize());
+            Arena.global().allocate(memoryBytes - sizeBytes);
         }
     }
 
-    private static byte[] readFirstLine(MemorySegment contents) {
-        ByteBuffer start = contents.asSlice(0, Math.min(contents.byteSize(), MAX_HEADER_BYTES))
-                .asByteBuffer();
+    private static MappedByteBuffer mapRegion(FileChannel file, long offset, int maxBytes) throws IOException {
+        return file.map(FileChannel.MapMode.READ_ONLY, offset, Math.min(maxBytes, file.size() - offset));
+    }
+
+    private static byte[] readFirstLine(ByteBuffer start) {
         for (int offset = 0; offset < start.limit(); offset++) {
             if (start.get(offset) == '\n') {
                 byte[] line = new byte[offset];

@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
+import com.google.gson.stream.JsonReader;
 
 /** The command line of a model process. */
 public final class ModelCommand {
@@ -30,6 +30,7 @@ public final class ModelCommand {
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "-Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider",
+            "-Djdk.reflect.useNativeAccessorOnly=true",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=1",
             "-XX:-UsePerfData",
@@ -125,7 +126,7 @@ public final class ModelCommand {
 
     /** Lists only the jars that the runtime needs, because a JVM opens and checks each at its start. */
     private static String createClassPath(ModelRuntime runtime) {
-        Stream<Class<?>> classes = Stream.of(ModelMain.class, Tensor.class, JsonParser.class);
+        Stream<Class<?>> classes = Stream.of(ModelMain.class, Tensor.class, JsonReader.class);
         return (runtime == ModelRuntime.ONNX ? Stream.concat(classes, Stream.of(OrtException.class)) : classes)
                 .map(ModelCommand::findLocation)
                 .collect(Collectors.joining(File.pathSeparator));
