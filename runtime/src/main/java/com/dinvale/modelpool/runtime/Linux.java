@@ -25,6 +25,8 @@ public final class Linux {
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_IDLE = 5;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+    private static final int PRIO_PROCESS = 0;
+    private static final int MIN_NICE = -20;
     private static final int CLOCK_THREAD_CPUTIME_ID = 3;
     private static final int O_CLOEXEC = 0x80000;
     private static final int CPU_MASK_WORDS = 64;
@@ -84,6 +86,15 @@ public final class Linux {
                     .putLong(24, sliceNanos);
             return callFunction(SYSCALL, SYS_SCHED_SETATTR, threadId, attributes.address()) == 0;
         }
+    }
+
+    /** Returns whether this process may give a thread a negative nice value. */
+    public static boolean canRaisePriority() {
+        MemorySegment setPriority = findFunction("setpriority");
+        int nice = callFunction(findFunction("getpriority"), PRIO_PROCESS, 0, 0);
+        boolean permitted = callFunction(setPriority, PRIO_PROCESS, 0, MIN_NICE) == 0;
+        callFunction(setPriority, PRIO_PROCESS, 0, nice);
+        return permitted;
     }
 
     /** Returns a descriptor of {@code directory}, which {@link #closeDescriptor} closes. */

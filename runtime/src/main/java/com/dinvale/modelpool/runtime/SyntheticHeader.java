@@ -2,12 +2,12 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import java.io.IOException;
 import java.io.StringReader;
-import com.dinvale.modelpool.api.InvalidInputException;
 
 /** The first line of a synthetic artifact. {@code burn}: a request costs thread CPU time; otherwise it waits. */
 record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
@@ -36,7 +36,9 @@ record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
         } catch (IOException e) {
             // Further lines of the message refer to Gson's own documentation.
             throw new InvalidInputException(
-                    "the first line of a synthetic artifact is not JSON: " + String.valueOf(e.getMessage()).split("\n", -1)[0], e);
+                    "the first line of a synthetic artifact is not JSON: "
+                            + String.valueOf(e.getMessage()).split("\n", -1)[0],
+                    e);
         }
         if (computeNanos < 0) {
             throw new InvalidInputException("the synthetic artifact's header has no compute_ms");
@@ -52,7 +54,8 @@ record SyntheticHeader(long computeNanos, long loadNanos, boolean burn) {
         String text = readText(reader);
         double millis = numeric ? Double.parseDouble(text) : -1;
         if (millis < 0 || millis > MAX_MILLIS) {
-            throw new InvalidInputException(name + " is '" + text + "'; expected a number from 0 to " + (long) MAX_MILLIS);
+            throw new InvalidInputException(
+                    name + " is '" + text + "'; expected a number from 0 to " + (long) MAX_MILLIS);
         }
         return Math.round(millis * 1e6);
     }

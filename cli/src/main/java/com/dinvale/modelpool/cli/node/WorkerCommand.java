@@ -9,10 +9,13 @@ import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.worker.WorkerNode;
 import com.dinvale.modelpool.worker.WorkerSettings;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.StartPermits;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +25,8 @@ import picocli.CommandLine.Option;
 @Command(name = "worker", description = "Run a worker, which holds replicas and executes requests.")
 public final class WorkerCommand extends NodeCommand {
     private static final int MAX_SLOTS = 1024;
+    private static final long PERMIT_TIMEOUT_SECONDS = 10;
+    private static final CompletableFuture<@Nullable Void> STARTED = new CompletableFuture<>();
 
     @Mixin
     LinkOptions links = new LinkOptions(8201);
@@ -79,6 +84,17 @@ public final class WorkerCommand extends NodeCommand {
         super(NodeRole.WORKER);
     }
 
+    /**
+     * Waits while as many workers are starting on this machine as it has CPUs. The first ones then load their replicas
+     * early, instead of all late. Precedes the parsing of the arguments, which is a fifth of a start.
+     */
+    public static void waitForStartPermit() {
+        StartPermits.createForMachine("worker")
+                .acquirePermit(STARTED)
+                .completeOnTimeout(null, PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
     @Override
     RunningNode startNode(NodeSettings settings) {
         int slots = slotCount != null ? slotCount : Runtime.getRuntime().availableProcessors();
@@ -91,7 +107,7 @@ public final class WorkerCommand extends NodeCommand {
         checkRange("--slots", slots, MAX_SLOTS);
         checkRange("--memory", memory, Long.MAX_VALUE);
         checkRange("--max-models", maxModels, Integer.MAX_VALUE);
-        return WorkerNode.start(
+        RunningNode node = WorkerNode.start(
                 settings,
                 new WorkerSettings(
                         links.port,
@@ -105,6 +121,8 @@ public final class WorkerCommand extends NodeCommand {
                         drainTimeout,
                         loadTimeout,
                         modelJavaOptions));
+        STARTED.complete(null);
+        return node;
     }
 
     private static void checkRange(String option, long value, long maximum) {

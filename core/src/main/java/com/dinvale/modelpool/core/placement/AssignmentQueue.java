@@ -113,7 +113,7 @@ final class AssignmentQueue {
                 .setTerm(term)
                 .setSequence(lastSequence)
                 .addAllEvictions(worker.pendingEvictions)
-.addAllPrefetches(worker.pendingPrefetches);
+                .addAllPrefetches(worker.pendingPrefetches);
         for (Replica replica : worker.changedReplicas) {
             assignment.addReplicas(replica.toDesired());
             replica.sentClass = replica.replicaClass;

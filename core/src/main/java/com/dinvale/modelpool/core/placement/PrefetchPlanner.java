@@ -56,7 +56,9 @@ final class PrefetchPlanner {
         int missingCount = copyCount;
         for (WorkerState worker : cluster.workers) {
             worker.prefetchNanosByDigest.values().removeIf(nanos -> nowNanos - nanos >= RETRY_NANOS);
-            if (worker.isSchedulable() && hasCopy(worker, digest, caching) && worker.findReplica(model.name, digest) == null) {
+            if (worker.isSchedulable()
+                    && hasCopy(worker, digest, caching)
+                    && worker.findReplica(model.name, digest) == null) {
                 missingCount--;
             }
         }
@@ -79,7 +81,12 @@ final class PrefetchPlanner {
     /** Evaluates the next workers in turn as a search for a replacement would. */
     private List<Candidate> sampleCandidates(ModelState model, String digest, Set<String> caching) {
         ReplicaRequest request = new ReplicaRequest(
-                model, digest, ReplicaClass.PINNED, Math.ceil(model.getEvenReserveSlots()), ReplicaRequest.Mode.PROMOTE_OR_LOAD, "reserve");
+                model,
+                digest,
+                ReplicaClass.PINNED,
+                Math.ceil(model.getEvenReserveSlots()),
+                ReplicaRequest.Mode.PROMOTE_OR_LOAD,
+                "reserve");
         CandidateScorer scorer = new CandidateScorer(cluster, request, caching);
         List<Candidate> candidates = new ArrayList<>();
         for (int count = 0; count < Math.min(SAMPLE_SIZE, cluster.workers.size()); count++) {

@@ -249,7 +249,9 @@ final class SimulatedWorker {
         public void prefetchArtifact(ApprovedArtifact artifact) {
             pool.prefetchCount++;
             if (!pool.unfetchingWorkers.contains(id)) {
-                scheduler.schedule(PREFETCH_NANOS, () -> pool.getCachingWorkers(artifact.getDigest()).add(id));
+                scheduler.schedule(
+                        PREFETCH_NANOS,
+                        () -> pool.getCachingWorkers(artifact.getDigest()).add(id));
             }
         }
     }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
- *       slot cannot starve it. See {@link CpuRank}.
+ *       slot cannot starve it. On CPUs that other workers may share, loads rank lower still. See {@link CpuRank}.
  *   <li>Session weight, if the worker has one CPU per slot, leads its session and may raise priorities: while it has
  *       an exclusive slot, its session ranks above other sessions and kernel threads.
  * </ul>
@@ -48,6 +48,7 @@ public final class CpuIsolation {
     }
 
     private final Mode mode;
+    private final CpuRank.Scale scale;
     private final SchedulingSession session = new SchedulingSession(Path.of("/proc/self"));
 
     /** Empty if slots are not bound to CPUs. */
@@ -64,6 +65,11 @@ public final class CpuIsolation {
             cpuBySlot[index] = cpus[Math.floorMod((long) index + rotation, slotCount)];
         }
         this.mode = mode != Mode.AUTO ? mode : bindsSlots() && session.isOwned() ? Mode.IDLE : Mode.NICE;
+        if (this.mode == Mode.IDLE) {
+            scale = CpuRank.Scale.IDLE;
+        } else {
+            scale = !bindsSlots() && Linux.canRaisePriority() ? CpuRank.Scale.GRADED : CpuRank.Scale.NICE;
+        }
     }
 
     boolean bindsSlots() {
@@ -151,7 +157,7 @@ public final class CpuIsolation {
     }
 
     private boolean setRank(int threadId, CpuRank rank) {
-        return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, mode == Mode.IDLE);
+        return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, scale);
     }
 
     /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */

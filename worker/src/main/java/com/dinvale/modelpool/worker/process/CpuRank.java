@@ -8,29 +8,40 @@ import com.dinvale.modelpool.runtime.Linux;
  */
 enum CpuRank {
     /** The worker's event loop and the ready critical models. */
-    CRITICAL(-10, 500_000),
+    CRITICAL(-10, -10, 500_000),
     /** The loads of critical models, and the JVM's own threads. */
-    NORMAL(0, 0),
+    NORMAL(0, 0, 0),
+    /** The worker's transfers and compilers, which hold locks that its event loop needs. */
+    LOADER(10, 0, 4_000_000),
     /** The other ready models. */
-    SHARED(10, 1_000_000),
-    /** Transfers, the other loads and the worker's compilers. */
-    LOADER(10, 4_000_000);
+    SHARED(10, 5, 1_000_000),
+    /** The other models until they are ready. */
+    LOADING(10, 10, 4_000_000);
 
-    private final int nice;
+    /** A set of nice values for the ranks. */
+    enum Scale {
+        /** Non-critical work ranks equally. */
+        NICE,
+        /** Non-critical work runs with {@code SCHED_IDLE}. */
+        IDLE,
+        /** Serving ranks above loads, which may be those of many other workers. Needs the privilege to raise. */
+        GRADED
+    }
+
+    private final int equalNice;
+    private final int gradedNice;
     private final long sliceNanos;
 
-    CpuRank(int nice, long sliceNanos) {
-        this.nice = nice;
+    CpuRank(int equalNice, int gradedNice, long sliceNanos) {
+        this.equalNice = equalNice;
+        this.gradedNice = gradedNice;
         this.sliceNanos = sliceNanos;
     }
 
-    /**
-     * Without the privilege for a negative nice value, uses 0. Returns false if the thread keeps a lower priority.
-     *
-     * @param idle whether a rank below {@link #NORMAL} means {@code SCHED_IDLE}
-     */
-    boolean applyTo(int threadId, boolean idle) {
-        return Linux.setScheduling(threadId, idle && nice > 0, nice, sliceNanos)
+    /** Without the privilege for a negative nice value, uses 0. Returns false if the thread keeps a lower priority. */
+    boolean applyTo(int threadId, Scale scale) {
+        int nice = scale == Scale.GRADED ? gradedNice : equalNice;
+        return Linux.setScheduling(threadId, scale == Scale.IDLE && nice > 0, nice, sliceNanos)
                 || (nice < 0 && Linux.setScheduling(threadId, false, 0, sliceNanos));
     }
 }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
 import com.dinvale.modelpool.runtime.ModelRuntime;
+import com.google.gson.stream.JsonReader;
 import java.io.File;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -15,7 +16,6 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.google.gson.stream.JsonReader;
 
 /** The command line of a model process. */
 public final class ModelCommand {

@@ -38,6 +38,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     /** A closed connection usually means an exit, whose status is worth this wait. */
     private static final long EXIT_STATUS_TIMEOUT_NANOS = 20_000_000;
 
+    private static final long PERMIT_TIMEOUT_NANOS = 3_000_000_000L;
+
     private static final Logger LOG = LoggerFactory.getLogger(ModelProcess.class);
 
     private final ModelProcesses owner;
@@ -48,6 +50,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     private final Map<Integer, Integer> slotByThreadId = new HashMap<>();
     private final Queue<Runnable> pendingProbes = new ArrayDeque<>(1);
     private final CompletableFuture<@Nullable Void> exit = new CompletableFuture<>();
+
+    /** Completes when the process has connected or is stopped. */
+    private final CompletableFuture<@Nullable Void> startUp = new CompletableFuture<>();
+
     private final long memoryBytes;
     private ModelPolicy model;
     private BitSet exclusiveSlots = new BitSet();
@@ -57,6 +63,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     private long handOverNanos;
     private long loadTicks;
     private boolean started;
+    private boolean spawned;
     private boolean loadSent;
     private boolean ready;
     private boolean stopped;
@@ -92,6 +99,22 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     @Override
     public void startProcess() {
         started = true;
+        if (model.getPriority() == Priority.CRITICAL || owner.isolation.bindsSlots()) {
+            spawnProcess();
+        } else {
+            owner.loop.schedule(PERMIT_TIMEOUT_NANOS, this::spawnProcess);
+            // Starting the permit's thread blocks until that thread has run.
+            owner.launcher.execute(
+                    () -> owner.startPermits.acquirePermit(startUp).thenRunAsync(this::spawnProcess, owner.loop));
+        }
+        beginLoad();
+    }
+
+    private void spawnProcess() {
+        if (spawned || stopped) {
+            return;
+        }
+        spawned = true;
         String runtimeName = model.getRuntime();
         boolean critical = model.getPriority() == Priority.CRITICAL;
         owner.launcher.execute(() -> {
@@ -100,9 +123,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
                         .createBuilder(ModelRuntime.parseName(runtimeName), memoryBytes, launchId)
                         .start();
                 if (!critical) {
-                    owner.isolation.setProcessRank(child.pid(), CpuRank.LOADER);
+                    owner.isolation.setProcessRank(child.pid(), CpuRank.LOADING);
                 }
                 owner.loop.execute(() -> onSpawned(child));
+                child.onExit().thenRunAsync(() -> onProcessExit(child.exitValue()), owner.loop);
             } catch (IOException | InvalidInputException | OutOfMemoryError e) {
                 owner.loop.execute(() -> {
                     reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot start the model process: " + e.getMessage());
@@ -110,12 +134,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
                 });
             }
         });
-        beginLoad();
     }
 
     private void onSpawned(Process child) {
         process = child;
-        child.onExit().thenRunAsync(() -> onProcessExit(child.exitValue()), owner.loop);
         if (stopped) {
             child.destroyForcibly();
         }
@@ -169,9 +191,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
             return;
         }
         stopped = true;
+        startUp.complete(null);
         if (process != null) {
             process.destroyForcibly();
-        } else if (!started) {
+        } else if (!spawned) {
             owner.loop.execute(this::finishExit);
         }
     }
@@ -256,6 +279,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     void onConnected(int slotIndex, int threadId, ModelConnection connection) {
         if (slotIndex == ModelProtocol.CONTROL_INDEX) {
             control = connection;
+            startUp.complete(null);
         } else {
             slots.get(slotIndex).connection = connection;
             slotByThreadId.put(threadId, slotIndex);

@@ -38,6 +38,8 @@ public final class ModelProcesses implements AutoCloseable {
     final ExecutorService launcher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("launcher").daemon().factory());
 
+    final StartPermits startPermits = StartPermits.createForMachine("model");
+
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
     private final Channel listener;
     private final int directoryDescriptor;
