@@ -16,7 +16,10 @@ the promise that a model well below its quota loses nothing when a gateway fails
 
 On c939ed0, which addresses that finding, P1 to P5 and P7 held in two more runs, as did the check of P6's replicas. Both runs
 failed the check of quota loans, with 38 refusals and with 1 (findings 12 and 13). Each case followed the backlog of a paused
-gateway. `docs/guarantees.md` now excludes the 10 s after such a burst from P6; the check is unchanged and does not.
+gateway.
+
+With `quota-pause-backlog.md`, the unchanged check of quota loans passed in all eight runs on eb68ce1 and 366c30f. They ran four at
+a time on an overloaded machine, without a raised scheduling weight. Six of them had late replies, and one failed P7 (finding 14).
 
 ## Promises and their checks
 
@@ -80,6 +83,14 @@ The 32-core machine was shared with other work, and the runs had a raised schedu
 | 13 | 8661dc6 | 23 | 3, 10 | 98,047 | 79 | 446 | 13 | 36 ms | 0.58 s | Quota loans fail: 33 refusals (finding 12) |
 | 14 | c939ed0 | 23 | 3, 10 | 98,597 | 79 | 444 | 13 | 39 ms | 0.54 s | Quota loans fail: 38 refusals (finding 12) |
 | 15 | c939ed0 | 24 | 6, 10 | 115,378 | 85 | 552 | 13 | 39 ms | 0.77 s | Quota loans fail: 1 refusal (finding 13) |
+| 16 | eb68ce1 | 23 | 3, 10 | 113,571 | 79 | 476 | 13 | 38 ms | 0.50 s | 11 late replies |
+| 17 | eb68ce1 | 24 | 6, 10 | 118,415 | 83 | 548 | 15 | 39 ms | 0.69 s | All hold |
+| 18 | eb68ce1 | 25 | 4, 10 | 117,584 | 80 | 530 | 15 | 38 ms | 0.52 s | All hold |
+| 19 | eb68ce1 | 26 | 8, 10 | 127,061 | 89 | 600 | 15 | 39 ms | 0.87 s | 69 late replies |
+| 20 | 366c30f | 23 | 3, 10 | 116,236 | 72 | 461 | 11 | 110 ms | 0.57 s | 131 late replies |
+| 21 | 366c30f | 24 | 6, 10 | 137,288 | 84 | 559 | 12 | 104 ms | 0.70 s | P7 fails: 93.9% (finding 14). 230 late replies |
+| 22 | 366c30f | 26 | 8, 10 | 141,008 | 86 | 593 | 13 | 160 ms | 0.76 s | 19 late replies |
+| 23 | 366c30f | 27 | 5, 10 | 127,731 | 76 | 509 | 11 | 166 ms | 0.68 s | 14 late replies |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -89,6 +100,10 @@ The late replies of runs 9 and 10 were up to 0.15 s past the deadline, mostly fr
 millisecond, and each time the generator itself had stalled for 0.2 to 0.3 s. Python's garbage collector is the likely cause: with it
 off and the limit unchanged, no reply of runs 11 to 13 was more than 5 ms late. The machine was also less busy then (load
 average 35 against 91).
+
+The late replies of runs 16 to 23 fail the check of P1's deadlines, by up to 1.4 s. The load average was about 90 on 32 cores. In runs 16, 19,
+20 and 23, the generator itself was at least 0.3 s behind its schedule around every late reply. In runs 21 and 22 it was up to 3.0 and 0.9 s behind, but
+not around every one. Three of the four clusters on 366c30f had late replies in the same seconds. These runs therefore say nothing about deadlines.
 
 Besides these, the interface was tried with one-off scripts on default and odd-sized clusters: every command in the
 runbook, round trips, `If-Match`, the three flags, about 40 bad pools, files and options, restarts of each role without
@@ -126,8 +141,9 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 9 | Controllers that had lost every disk advised only `bootstrap`, which creates a cluster that the running nodes refuse. A worker's second scrape logged a warning. | Fixed |
 | 10 | A starting gateway without a policy cannot send `modelpool-fallback`. The check has allowed that from its first run. | Now in `docs/outcomes.md` |
 | 11 | Excerpts replaced the message with which gateways relay the policy, at the same wire version. During an upgrade, a worker that reached only gateways of the other version got no policy. | Fixed in 8661dc6 for new workers. New gateways still cannot relay to old workers, so workers must be upgraded before gateways |
-| 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The killed gateway had resumed from a pause 9.3 s earlier, and its backlog had kept whole shares lent (`quota-partial-loans.md`). Run 14 repeated that sequence on c939ed0 without a refusal. But in its phase 3, a gateway was isolated 6.0 s after another had resumed from a pause of 6.2 s, and the two connected gateways refused 38 requests of one of those models in 0.8 s. That fits the case that c939ed0 leaves, in which the resumed gateway is not the aggregator; the aggregator was not identified. | Partly fixed in c939ed0; the rest is open, and described in `docs/quotas.md`. Critical models were unaffected |
-| 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. Run 15 had 1 of 9,756, in phase 3, 0.25 s after a gateway resumed from a pause of 6.2 s. | Open; seen on 6296c58 and c939ed0 |
+| 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The killed gateway had resumed from a pause 9.3 s earlier, and its backlog had kept whole shares lent (`quota-partial-loans.md`). Run 14 repeated that sequence on c939ed0 without a refusal. But in its phase 3, a gateway was isolated 6.0 s after another had resumed from a pause of 6.2 s, and the two connected gateways refused 38 requests of one of those models in 0.8 s. That fits the case that c939ed0 leaves, in which the resumed gateway is not the aggregator; the aggregator was not identified. | Fixed in eb68ce1 (`quota-pause-backlog.md`). Critical models were unaffected |
+| 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. Run 15 had 1 of 9,756, in phase 3, 0.25 s after a gateway resumed from a pause of 6.2 s. | Fixed in eb68ce1 (`quota-pause-backlog.md`) |
+| 14 | While the whole machine was short of CPU time, the gateway with twice the traffic ejected itself at a lag of 30 ms. For 36 s it answered all 696 critical requests with `POLICY_STALE`, also while it served a model of 10 ms in a median of 18 ms. The check's clients do not fail over. | Seen on 366c30f; `slow-gateway.md` describes the ejection |
 
 ## Review of changes to the other checkers
 
@@ -159,3 +175,6 @@ From 8661dc6 to c939ed0, `QuotaLoanTest` only gained two tests, and no test beca
   and no refusal. It therefore does not cover another gateway as the aggregator.
 - The test of a failure after a restart passed before the fix too, according to `quota-partial-loans.md`.
 - The promise became narrower: P6 now also requires that the model has used less than half of its `burst` for 10 s.
+
+In eb68ce1, the test of a pause's backlog asserts that no gateway aggregates, because the backlog no longer causes that. Its traffic, fault and limit
+are the same. `QuotaFaultTest` covers every choice of aggregator, paused gateway and second fault. The author of the change wrote this paragraph.

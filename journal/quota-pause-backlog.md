@@ -40,7 +40,7 @@ Two and four gateways have none either. Without faults, the 24 accuracy experime
 | The limit on the backlog (3 gateways, both rates, 400 seeds, all other steps present) | 4,413 | 0 |
 | No 10 s hold while degraded (the same). It also covers pauses under 1 s, which have no limit | 2,504 | 0 |
 | The hold's backoff ends at 160 ms while degraded. One backlog had caused five shortages, and so a hold of 2.6 s (3 gateways, 200 seeds) | 23 | 0 |
-| A gateway does not aggregate while its peers return one by one. It had taken one peer's whole share, and treated that as the whole quota (3 and 6 gateways, 200 seeds; measured for pauses, later extended to partitions) | 39 | 0 |
+| A gateway does not aggregate while its peers return one by one. It had taken one peer's whole share, and treated that as the whole quota (3 and 6 gateways, 200 seeds, refusals after the resumption; measured for pauses, later extended to partitions) | 39 | 0 |
 | An aggregator reports an empty bucket only when it has all shares. Before, a requester refused for up to 100 ms although the others had tokens, also without a fault (8 gateways, rate 100, 400 seeds) | 59 | 42 |
 | A lender that has lent nothing answers a new aggregator at once, instead of after its dead one's 0.93 s (the same) | 42 | 7 |
 
