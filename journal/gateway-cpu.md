@@ -98,6 +98,27 @@ the same (new over old: 0.97, 0.97, 0.99, 1.05, 0.96). I suspect compilation tha
 Refusals meet their goal over HTTP/2. Results miss theirs by 6 to 8% at the median over HTTP/2, and by half or more over
 HTTP/1.1. The gateway needs less CPU than HAProxy only for gRPC at 20,000/s and above.
 
+After the second round: `run.py saturated --seconds 1.5` at 18186b7, and again at 7297a3b beside `run.py paced --seconds 2.5` on
+other CPUs. No other cluster ran, but builds may have. Both programs varied by up to 2x, so these runs cannot show the round's gains.
+
+| Thousand requests/s on one core | Gateway, 18186b7 | HAProxy | Gateway, 7297a3b | HAProxy |
+|---|---|---|---|---|
+| gRPC results | 52, 49, 49 | 28, 23, 30 | 49, 43, 63 | 36, 22, 38 |
+| REST results, HTTP/2 | 40, 50, 42 | 61, 80, 54 | 56, 38, 54 | 73, 48, 59 |
+| REST results, HTTP/1.1 JSON | 20, 24, 21 | 21, 28, 31 | 29, 19, 17 | 29, 16, 25 |
+| REST results, HTTP/1.1 binary | 22, 15, 17 | 23, 22, 15 | 29, 21, 31 | 31, 16, 25 |
+| gRPC refusals | 141, 260, 247 | | 238, 208, 152 | |
+| REST refusals, HTTP/2 | 97, 173, 93 | 153, 129, 116 | 99, 146, 180 | 88, 103, 103 |
+| REST refusals, HTTP/1.1 JSON | 31, 48, 36 | 34, 68, 44 | 35, 44, 38 | 36, 55, 40 |
+| REST refusals, HTTP/1.1 binary | 45, 53, 47 | 55, 70, 42 | 45, 56, 37 | 59, 52, 56 |
+
+| CPU µs per request, 7297a3b / HAProxy | gRPC | HTTP/1.1 binary | HTTP/1.1 JSON |
+|---|---|---|---|
+| 2,500/s | 66 / 56, 66 / 64, 69 / 61 | 82 / 64, 78 / 61, 75 / 67 | 74 / 57, 77 / 57, 71 / 56 |
+| 20,000/s offered | 27 / 36, 25 / 35, 21 / 34 | 46 / 58, 45 / 55, 58 / 67 | 50 / 59, 47 / 37, 46 / 44 |
+
+The lag's timer ([slow-gateway.md](slow-gateway.md)) adds up to 100 wake-ups/s. Its cost at 2,500/s was not measured by itself.
+
 A flood of 256 uploads of 4 MiB beside 12,288 small streams took a gateway to 586 MiB of resident memory (one run of 10 s).
 All of those uploads were refused. The `ReadScheduler` had one queue, so an upload got a few reads and then waited for every
 flooding connection, whose reads cost far more. Uploads now have a queue of their own. `run.py uploads`, both versions at the same

@@ -108,6 +108,19 @@ class InferenceProtocolTest {
     }
 
     @Test
+    void onlyGatewayIsPreferredAndReportsItsLag() {
+        TestCluster.waitUntil(
+                "200 from /v2/health/preferred",
+                () -> cluster.sendHttp(cluster.createRequest(GATEWAY, "/v2/health/preferred"))
+                                .statusCode()
+                        == 200);
+        TestCluster.waitUntil(
+                "a measured lag", () -> cluster.readMetric(GATEWAY, "modelpool_gateway_loop_lag_seconds") > 0);
+        assertThat(cluster.sendHttp(cluster.createRequest(GATEWAY, "/metrics")).body())
+                .contains("modelpool_gateway_slow 0");
+    }
+
+    @Test
     void curlGetsResultsAndRefusals() {
         String url = "http://" + gateway.http() + "/v2/models/";
         assertThat(runCommand(List.of("curl", "--noproxy", "*", "-sS", "-d", JSON_BODY, url + "served/infer"))
