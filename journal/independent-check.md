@@ -143,7 +143,7 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 11 | Excerpts replaced the message with which gateways relay the policy, at the same wire version. During an upgrade, a worker that reached only gateways of the other version got no policy. | Fixed in 8661dc6 for new workers. New gateways still cannot relay to old workers, so workers must be upgraded before gateways |
 | 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The killed gateway had resumed from a pause 9.3 s earlier, and its backlog had kept whole shares lent (`quota-partial-loans.md`). Run 14 repeated that sequence on c939ed0 without a refusal. But in its phase 3, a gateway was isolated 6.0 s after another had resumed from a pause of 6.2 s, and the two connected gateways refused 38 requests of one of those models in 0.8 s. That fits the case that c939ed0 leaves, in which the resumed gateway is not the aggregator; the aggregator was not identified. | Fixed in eb68ce1 (`quota-pause-backlog.md`). Critical models were unaffected |
 | 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. Run 15 had 1 of 9,756, in phase 3, 0.25 s after a gateway resumed from a pause of 6.2 s. | Fixed in eb68ce1 (`quota-pause-backlog.md`) |
-| 14 | While the whole machine was short of CPU time, the gateway with twice the traffic ejected itself at a lag of 30 ms. For 36 s it answered all 696 critical requests with `POLICY_STALE`, also while it served a model of 10 ms in a median of 18 ms. The check's clients do not fail over. | Seen on 366c30f; `slow-gateway.md` describes the ejection |
+| 14 | While the whole machine was short of CPU time, the gateway with twice the traffic ejected itself at a lag of 30 ms. For 36 s it answered all 696 critical requests with `POLICY_STALE`, also while it served a model of 10 ms in a median of 18 ms. The check's clients do not fail over. | Seen on 366c30f. Fixed: an ejected gateway refuses nothing (`slow-gateway.md`) |
 
 ## Review of changes to the other checkers
 

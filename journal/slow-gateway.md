@@ -11,7 +11,7 @@ At 4,000 workers, one gateway of 40 whose host withheld most of its CPU moved th
 |---|---|
 | Report not ready | Built first: receipt p99 201 ms became 65 (one run). Withdrawn, because overload must never make a gateway unready |
 | **The same verdict at `/v2/health/preferred`** | Chosen. The Java client follows it, and a load balancer can |
-| **`POLICY_STALE` for critical requests** | Chosen: it is all that reaches a client that follows only readiness. The refusal waits for the slow loop once; a result waits twice. A client that does not fail over loses the request, so it needs a lag above an eighth of the deadline |
+| `POLICY_STALE` for critical requests (last in 2310e60) | Withdrawn. It is all that reaches a client that follows only readiness, and it gave the figures for plain gRPC below. But in the black-box check, a gateway that had lagged once refused 696 critical requests in 36 s, although it could answer in time for part of them, and clients that do not fail over lost them all ([finding 14](independent-check.md)). A starved gateway still answers most requests in time |
 | Each Java client times its gateways | Not built. It helps no other client, needs traffic, and cannot limit how many gateways all clients avoid together. It would also see a slow network path, which the lag does not |
 | An absolute limit on the lag | Not built. An overload of all gateways would eject them all |
 
@@ -22,11 +22,11 @@ The lag comes from a timer of 10 ms. The coordinator's tick of 100 ms would run 
 - With an equal overload, every gateway compared its new lag with its peers' old reports, and all were ejected for a
   second. The test in virtual time found it. The comparison must now hold for three windows.
 - Refusals followed the present lag. Under a cgroup quota they lowered it, stopped, and started again every few seconds.
-  They now follow the peak of the ejection.
+  They then followed the peak of the ejection.
 - Under a quota, an ejected gateway has no lag, so it returns. Detecting it again took 4.6 s, in which 3,200 receipts
   failed. For 5 s after a return, one slow window now suffices: 0.6 and 1.1 s in two runs.
 
-## Result
+## Result with the refusals
 
 `starve.py --output DIR -- bin/modelpool bench month-end-no-surge --scale 0.1 --compute wait --warm-up 20 --protocol P --seed S`,
 cut to 40 s, with seeds 1 to 3. The four variants ran at the same time on a 32-core VM that was busy with other work. The

@@ -19,11 +19,6 @@ public interface Coordination {
         return false;
     }
 
-    /** Returns the peak lag of this gateway's event loop while it is much slower than the other gateways, and otherwise 0. */
-    default long getEjectedLagNanos() {
-        return 0;
-    }
-
     /** Takes one token of the model's pool-wide quota. Calls back once: during this call, or after borrowing. */
     void acquireToken(ModelPolicy model, TokenCallback callback);
 

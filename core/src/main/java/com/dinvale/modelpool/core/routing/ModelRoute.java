@@ -355,13 +355,13 @@ final class ModelRoute<P> {
                 : new Failure(reason, message, policy.getFallback(), drawPushbackMillis(retryAfterNanos));
     }
 
-    Failure createFailover() {
+    private Failure createFailover() {
         return new Failure(
                 Reason.POLICY_STALE,
                 formatMessage(
                         Reason.POLICY_STALE,
                         "cannot be served by gateway '" + context.options.gatewayId()
-                                + "', which is cut off, recovering or slow; try another"),
+                                + "', which is cut off or recovering; try another"),
                 policy.getFallback(),
                 drawPushbackMillis(Router.FAILOVER_PUSHBACK_MILLIS * MILLISECOND));
     }

@@ -82,10 +82,6 @@ public final class Router<P> {
                     "model '" + route.name + "' has no version " + quote(caller.getModelVersion())
                             + "; a version is an approved digest, or empty for any");
         }
-        // A result would wait for the loop a second time, and a wait is up to three times the mean lag.
-        if (route.isCritical() && context.host.getEjectedLagNanos() > route.policy.getDeadlineNanos() / 8) {
-            return route.createFailover();
-        }
         return null;
     }
 

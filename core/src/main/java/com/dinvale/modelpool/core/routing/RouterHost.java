@@ -22,9 +22,4 @@ public interface RouterHost<P> {
 
     /** Frees inputs that {@link Call#submitInputs} took over. */
     void releasePayload(P payload);
-
-    /** Returns the peak lag of this gateway's event loop while it is much slower than the other gateways, and otherwise 0. */
-    default long getEjectedLagNanos() {
-        return 0;
-    }
 }

@@ -63,7 +63,6 @@ public final class SlowGatewayDetector {
     private Set<String> peerIds = Set.of();
     private GatewayHealth health = GatewayHealth.getDefaultInstance();
     private State state = State.NEVER_EJECTED;
-    private long peakLagNanos;
     private long ejectionNanos;
     private long lastChangeNanos;
     private int slowWindowCount;
@@ -78,11 +77,6 @@ public final class SlowGatewayDetector {
 
     public boolean isEjected() {
         return state == State.EJECTED;
-    }
-
-    /** Returns the highest lag of the current ejection, or 0. The present lag would fall with the load that is turned away. */
-    public long getEjectedLagNanos() {
-        return isEjected() ? peakLagNanos : 0;
     }
 
     /** Returns this gateway's report, which the peers must get several times a second. */
@@ -137,7 +131,6 @@ public final class SlowGatewayDetector {
         ejectionNanos = getNanosSinceChange() > MAX_EJECTION_NANOS
                 ? FIRST_EJECTION_NANOS
                 : Math.clamp(2 * ejectionNanos, FIRST_EJECTION_NANOS, MAX_EJECTION_NANOS);
-        peakLagNanos = lagNanos;
         slowWindowCount = 0;
         shortageWindowCount = 0;
         setState(
@@ -148,7 +141,6 @@ public final class SlowGatewayDetector {
     }
 
     private void updateEjection(long lagNanos) {
-        peakLagNanos = Math.max(peakLagNanos, lagNanos);
         // A peer that lags, but far less than this gateway, is still the better destination.
         int fastPeerCount = countPreferredPeers(Math.max(SLOW_LAG_NANOS, lagNanos / 2));
         boolean shortage = countPreferredPeers(Long.MAX_VALUE) < getQuorum() || 2 * fastPeerCount <= getQuorum();

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
@@ -74,20 +73,6 @@ class AdmissionTest {
                 .extracting(Request::getStatus)
                 .containsExactly("POLICY_STALE", "OK", "POLICY_STALE");
         assertThat(requireNonNull(refused.failure).fallback()).isEqualTo("manual-review");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"CRITICAL, 30, POLICY_STALE", "CRITICAL, 20, OK", "STANDARD, 30, OK"})
-    void slowGatewayRefusesOnlyCriticalRequestsWhoseDeadlineItEndangers(
-            Priority priority, long lagMillis, String expectedStatus) {
-        pool.addModel("model", priority, 180);
-        addReplicas(1, 20);
-        gateway.ejectedLagNanos = lagMillis * MILLISECOND;
-
-        Request request = pool.sendRequest(0, "model");
-        pool.clock.advanceBy(SECOND);
-
-        assertThat(request.getStatus()).isEqualTo(expectedStatus);
     }
 
     @Test

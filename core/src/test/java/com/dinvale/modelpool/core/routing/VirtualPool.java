@@ -183,7 +183,6 @@ final class VirtualPool {
         final List<DemandReport> reports = new ArrayList<>();
         boolean leased = true;
         boolean impaired;
-        long ejectedLagNanos;
         boolean tokenAvailable = true;
 
         Gateway(RoutingOptions options) {
@@ -205,11 +204,6 @@ final class VirtualPool {
         @Override
         public boolean isImpaired() {
             return impaired;
-        }
-
-        @Override
-        public long getEjectedLagNanos() {
-            return ejectedLagNanos;
         }
 
         @Override

@@ -137,11 +137,6 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         }
 
         @Override
-        public long getEjectedLagNanos() {
-            return coordination.getEjectedLagNanos();
-        }
-
-        @Override
         public void acquireToken(ModelPolicy model, Call<ByteBuf> call) {
             coordination.acquireToken(model, call);
         }

@@ -92,11 +92,6 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     }
 
     @Override
-    public long getEjectedLagNanos() {
-        return slowDetector.getEjectedLagNanos();
-    }
-
-    @Override
     public void acquireToken(ModelPolicy model, TokenCallback callback) {
         coordinator.getQuotas().acquireToken(model.getName(), callback);
     }
