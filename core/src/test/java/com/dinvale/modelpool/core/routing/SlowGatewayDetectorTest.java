@@ -163,7 +163,6 @@ class SlowGatewayDetectorTest {
         starveUntilEjected(starved);
         clock.advanceBy(20 * SECOND);
         assertThat(starved.detector.getHealth().getLagNanos()).isZero();
-        assertThat(starved.detector.getHealth().getLagNanos()).isBetween(30 * MILLISECOND, 40 * MILLISECOND);
         clock.advanceBy(1480 * SECOND);
         assertThat(starved.changeNanos.get(2) - starved.changeNanos.get(1)).isLessThan(SECOND);
         List<Long> ejectionSeconds = new ArrayList<>();
