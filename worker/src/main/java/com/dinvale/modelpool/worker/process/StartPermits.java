@@ -8,7 +8,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +26,12 @@ import org.slf4j.LoggerFactory;
  * process holds kernel locks on the JDK's libraries, which every other start and exit needs (journal/start-permits.md).
  *
  * <p>A permit is a lock on one byte of a shared file, so the kernel frees those of a worker that dies. Permits are only
- * advice: after any failure, the start proceeds without one. Thread-safe.
+ * advice: a start proceeds without one after any failure, or if it meets a permit of its own process. Thread-safe.
  */
 public final class StartPermits {
     private static final Logger LOG = LoggerFactory.getLogger(StartPermits.class);
+
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
     private final Path path;
     private final int permitCount;
@@ -41,7 +49,8 @@ public final class StartPermits {
         return new StartPermits(
                 Path.of(
                         System.getProperty("java.io.tmpdir"),
-                        "modelpool-" + System.getProperty("user.name") + "-" + kind + "-starts.lock"),
+                        "modelpool-" + System.getProperty("user.name"),
+                        kind + "-starts.lock"),
                 Runtime.getRuntime().availableProcessors());
     }
 
@@ -70,9 +79,21 @@ public final class StartPermits {
 
     private synchronized FileChannel openFile() throws IOException {
         if (file == null) {
+            createPrivateDirectory(Objects.requireNonNull(path.getParent()));
             file = FileChannel.open(path, CREATE, WRITE, NOFOLLOW_LINKS);
         }
         return file;
+    }
+
+    /** Throws if another user could use {@code directory}, and so hold the permits. */
+    private static void createPrivateDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        PosixFileAttributes attributes = Files.readAttributes(directory, PosixFileAttributes.class, NOFOLLOW_LINKS);
+        if (!attributes.isDirectory()
+                || !attributes.permissions().equals(OWNER_ONLY)
+                || !attributes.owner().getName().equals(System.getProperty("user.name"))) {
+            throw new IOException(directory + " is not a directory of mode 0700 that this user owns");
+        }
     }
 
     /** Takes a free permit, or else waits for a random one. */

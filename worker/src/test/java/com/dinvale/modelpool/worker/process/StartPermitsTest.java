@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class StartPermitsTest {
 
     @Test
     void waitsUntilAnotherProcessReleasesTheOnlyPermit(@TempDir Path directory) throws Exception {
-        Path file = directory.resolve("starts.lock");
+        Path file = directory.resolve("permits/starts.lock");
         Process holder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",
@@ -47,6 +48,15 @@ class StartPermitsTest {
         } finally {
             holder.destroyForcibly();
         }
+    }
+
+    @Test
+    void proceedsWithoutUsingADirectoryThatOthersCanEnter(@TempDir Path directory) throws IOException {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        assertThat(new StartPermits(directory.resolve("starts.lock"), 1).acquirePermit(new CompletableFuture<>()))
+                .succeedsWithin(TIMEOUT);
+        assertThat(directory).isEmptyDirectory();
     }
 
     @Test
