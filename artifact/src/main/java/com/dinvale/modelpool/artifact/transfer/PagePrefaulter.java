@@ -2,10 +2,12 @@ package com.dinvale.modelpool.artifact.transfer;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,12 +28,12 @@ final class PagePrefaulter {
     private static final int PAGE_COUNT = 16;
     private static final int MAX_THREAD_COUNT = 3;
     private static final long IDLE_TIMEOUT_SECONDS = 1;
+    private static final int CPU_MASK_WORDS = 64;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
 
     private final Runnable threadInitializer;
-    private final int maxThreadCount =
-            Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors() - 1);
+    private final MemorySegment cpuMask = Arena.ofAuto().allocate(JAVA_LONG, CPU_MASK_WORDS);
     private final AtomicInteger threadCount = new AtomicInteger();
     private final BlockingQueue<Long> emptyAddresses = new LinkedBlockingQueue<>();
     private final Queue<Long> residentAddresses = new ConcurrentLinkedQueue<>();
@@ -46,6 +48,12 @@ final class PagePrefaulter {
 
     /** Frees a page that has been touched, if one is ready. Called on the transfer loop; never waits. */
     void supplyPage() {
+        // With one CPU nothing runs in parallel, and the extra work cost a critical model on the other CPU 10 ms at
+        // p99.
+        int maxThreadCount = Math.min(MAX_THREAD_COUNT, countPermittedCpus() - 1);
+        if (maxThreadCount <= 0) {
+            return;
+        }
         if (!addressesReserved) {
             addressesReserved = true;
             reserveAddresses();
@@ -58,6 +66,12 @@ final class PagePrefaulter {
             Thread.ofPlatform().name("artifact-pages").daemon().start(this::faultInPages);
         }
         freedAddress = freeResidentPage();
+    }
+
+    /** The calling thread's affinity changes with the worker's exclusive slots. */
+    private int countPermittedCpus() {
+        Libc.callFunction(Libc.SCHED_GETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address());
+        return BitSet.valueOf(cpuMask.toArray(JAVA_LONG)).cardinality();
     }
 
     /** Returns the memory that waits for a write. */
@@ -110,6 +124,7 @@ final class PagePrefaulter {
         static final MemorySegment ALIGNED_ALLOC = findFunction("aligned_alloc");
         static final MemorySegment MADVISE = findFunction("madvise");
         static final MemorySegment MEMSET = findFunction("memset");
+        static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
         private static final MethodHandle CALL =
                 Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 

@@ -29,6 +29,9 @@ public final class DelayPacer {
     /** The bytes in flight also fall to this share within one sample. */
     private static final double STALL_REMAINDER_SHARE = 0.25;
 
+    /** On a longer path, the required persistence of a delay already exceeds most stalls. */
+    private static final long MAX_STALL_BASE_NANOS = 700_000;
+
     private static final long MAX_STALL_NANOS = 40_000_000;
     private static final double STALL_DECAY = 0.7;
 
@@ -78,6 +81,7 @@ public final class DelayPacer {
         previousInFlightBytes = inFlightBytes;
         updateThroughput(elapsedNanos, growthBytes);
         if (delayedNanos > 0
+                && baseNanos < MAX_STALL_BASE_NANOS
                 && -growthBytes > STALL_DRAIN_RATIO * undoBytesPerSecond * elapsedNanos / 1e9
                 && inFlightBytes <= STALL_REMAINDER_SHARE * (inFlightBytes - growthBytes)) {
             stallNanos = Math.clamp(delayedNanos + elapsedNanos, stallNanos, MAX_STALL_NANOS);
