@@ -31,7 +31,22 @@ Not built:
 
 - **Loading after 0.6 s of silence** would gain 0.5 s, and turn every pause of 1 s into 40 loads.
 - **Copying critical artifacts to idle disks in advance.** The process starts during the fetch, so a cached load was only 0.15 s faster here.
-  It would matter on slow links, where standby replicas are the better remedy.
+  That conclusion was wrong under a surge; see the next section.
+
+## Prefetching a critical artifact
+
+In dense `month-end`, the 40 replacement fetches of 2 MiB (0.43 s at the link's rate) ran beside 300 invoice fetches. On a machine shared with builds they
+took 0.44 to 1.7 s, and up to 5.1 s beside a nine-core job; one had picked a paused peer and lost 0.6 s. The load's 3 s begin only after the fetch, and the last replica counts.
+Detection (1.3 s), an undisturbed fetch and the load leave 0.27 s of the goal.
+
+| Option | Verdict |
+|---|---|
+| Prefetch when a worker has been silent for 0.6 s | Not built: it hides at most 0.7 s, and every short pause starts transfers |
+| Prefetch on every worker | Not built: 4,000 copies for a reserve of 1,600 |
+| Two copies for each standby replica that a quarter of the reserve lacks | Chosen: 80 copies in `month-end` |
+
+The reserve was whole after 4.94, 4.43 and 4.55 s, against 5.09, 5.34 and 4.89 s (`start-permits.md` describes the runs). The changes of that entry were measured
+together with this one. In a traced run, the replacements left `fetching` within about 0.6 s of their assignment, the eviction included.
 
 ## Workers that only the leader reaches
 

@@ -26,7 +26,7 @@ public final class ModelCommand {
     private static final List<String> WRAPPERS =
             List.of("setpriv", "--pdeathsig", "KILL", "/usr/bin/env", "--ignore-signal=TERM,INT");
 
-    /** See journal/model-process-footprint.md for what each option gains. */
+    /** See journal/model-process-footprint.md and journal/start-permits.md for what each option gains. */
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "-Djava.nio.channels.spi.SelectorProvider=sun.nio.ch.EPollSelectorProvider",

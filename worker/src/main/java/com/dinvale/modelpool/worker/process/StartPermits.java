@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits how many processes the workers of one machine start at a time. A low priority is no substitute: a starved
- * process holds kernel locks on the JDK's libraries, which every other start and exit needs (journal/start-permits.md).
+ * Limits how many processes the workers of one machine start at a time. A low priority is no substitute: starved
+ * starts delay every other start and exit on the machine (journal/start-permits.md).
  *
  * <p>A permit is a lock on one byte of a shared file, so the kernel frees those of a worker that dies. Permits are only
  * advice: a start proceeds without one after any failure, or if it meets a permit of its own process. Thread-safe.

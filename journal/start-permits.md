@@ -1,0 +1,88 @@
+# Hundreds of process starts on shared cores
+
+## Problem
+
+In dense `month-end` the worst second of the receipts was 102 to 112 ms, and the storms missed their first invoice window. The known
+cause was that starts saturate the workers' 22 cores. But the event loops and critical models already ran at nice -10, so that did not explain late receipts.
+
+Profiles and scheduler traces (`perf record -a`; `sched_switch` and `sched_waking`) come from the 32-core machine while builds ran beside the pool.
+
+| CPU time in the 13 s after the surge, with 4 cores stolen | s |
+|---|---|
+| Event loops of the workers | 94 |
+| Starts of model processes; their compilers | 56; 24 |
+| Transfers | 41 |
+| Slot threads | 31 |
+| Compilers of the workers | 15 |
+
+Serving alone takes 11 to 15 cores, about 1 ms per request in the loop and 0.5 ms in the model, mostly in Java code on cold caches.
+
+## Two priority inversions
+
+- **Inside a worker.** A loop waited for a CPU only 3.4 ms at p99. But in 4 s, loops blocked 34 times for over 20 ms, and up to 98 ms, until their own
+  compiler thread woke them. That thread ran at nice 10 among hundreds of starts. With the compilers at nice 0, it was 3 times. Which lock they held was not determined.
+  Safepoints were my first guess; a log showed that only 3 of about 450 took over 20 ms to reach.
+- **Between processes.** The leader saw the links of killed workers close only after 0.7 to 1.8 s, and evicted processes took seconds to exit. The trace shows
+  starting processes in uninterruptible sleep for 1.4 s, woken by other starting processes. My reading is a convoy on the locks of shared libraries' mappings,
+  which every `exec` and exit takes; no kernel stack confirms it. With permits, killed workers still took 0.6 to 0.85 s.
+
+## Options
+
+| Option | Result in `month-end`, one run per figure, on the shared machine |
+|---|---|
+| Before | Worst second 154 ms, reserve whole after 11.6 s (4 cores stolen) |
+| Starts in `SCHED_IDLE` for their first 2.5 s | 102, 75 and 135 ms; 9.6, 6.5 and 11.2 s. Exits stalled for seconds. Dropped |
+| One start per CPU at a time, the worker's own threads at nice 0, and prefetching (**chosen**) | 73 ms; 4.9 s |
+| A spare model process in every worker | Not built: 5.6 GiB and 5,200 threads, and more work in a restart storm |
+| Starting only while `/proc/loadavg` shows idle CPUs | Not built: unrelated load would delay every start |
+
+Ready non-critical models then still waited 26 ms at p99 among the loads, so they now run at nice 5. Worker starts got permits too, so that the
+first to start can begin their 3 s of loading early. Neither change was measured by itself.
+
+## The CPU time of a start
+
+Medians of 5 to 9 starts, alternating, on the busy machine. A model process is measured until it has loaded.
+
+| Model process | ms |
+|---|---|
+| Before | 167 |
+| Native reflection (`jdk.reflect.useNativeAccessorOnly`) alone | 159 |
+| Gson for the header, and `MappedByteBuffer` for the artifact, alone | 210 |
+| Both (**chosen**) | 120 |
+
+Jackson initializes `BigDecimal`, which took 15 ms and three collections. The JDK creates a mapped buffer by reflection, whose method handles generate classes that the
+ahead-of-time cache does not hold; so the third row is a loss without the second. About 100 ms pass before the process connects.
+
+| Worker | ms | Against, in the same series |
+|---|---|---|
+| No Ratis and Bouncy Castle jars | 1,056 | 1,068 |
+| Also without the AWS jars (not kept: S3 needs them) | 1,018 | 1,068 |
+| No such jars, no JFR events in Netty, no specialized downcall stubs, no early C2 for SHA-256's fallback, and the permit | 1,125 | 1,135 |
+| The same with native reflection (**chosen**) | 1,019 | 1,135 |
+| Compile thresholds three times higher (not kept: requests would stay interpreted longer) | 879 | 960 |
+
+Only native reflection is clearly above the noise. Opening the jars takes 75 ms, and I expected more from a shorter class path. In a storm, a worker costs about 1.5 s until it
+serves, a third of it in C1.
+
+## Result
+
+7297a3b against 536dda4, alternating on an otherwise idle 32-core machine, seeds 1 to 3, with `benchmarks/dense/run.py`. The scenarios were cut
+off at 28 and 38 s, so only the first invoice window counts, and the overall p99 weighs the faults more than a whole run does.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| `month-end`: worst second, ms | 67.5, 91.5, 83.5 | 145, 52.8, 65.3 | 70 |
+| Receipt p99, ms | 36.1, 37.2, 36.3 | 57.0, 35.8, 40.5 | 40 |
+| Reserve whole, s | 5.09, 5.34, 4.89 | 4.94, 4.43, 4.55 | 5 |
+| Invoices/s | 5,225, 5,190, 5,218 | 4,842, 5,220, 5,205 | 4,770 |
+| `restart-storm`: worst second, ms | 91.7, 99.3, 99.8 | 112, 111, 96.7 | 70 |
+| Receipt p99, ms | 36.4, 36.1, 38.7 | 44.0, 36.5, 40.8 | 40 |
+| Invoices/s | 4,644, 4,834, 4,288 | 4,103, 5,056, 4,926 | 4,950 |
+| First pool on every worker, s, both scenarios | 1.2 to 2.0 | 0.85 to 1.5 | 1 |
+| Time that the virtual CPUs waited for the host, s, both scenarios | 4, 8, 11 | 24, 2, 40 | |
+
+The host disturbed the new commit's first and third runs; in the first, the p99 of quiet seconds was already up to 43 ms. So only the gains of the reserve and the first pool are
+clear, and the second run alone is a fair comparison for the rest.
+
+The storm's worst second is that of the kill, before any restart, and has not improved. The likely cause is that a killed worker's sockets close only after its address space
+is gone, so that its receipts wait for a hedge while 300 processes exit. That was not traced.
