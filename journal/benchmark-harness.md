@@ -46,3 +46,10 @@ On two cores, `smoke` failed in the test suite: 17 JVMs start together, and the 
 | **Gateways and controllers with C1 only** | 90 ms | 0.27 | None |
 
 So `bench` and `demo` give those nodes C1 only on up to four CPUs. `up` does not, because its cluster may live long enough for C2 to pay.
+Three later runs of `smoke` on two cores passed, with receipt p99s of 77, 99 and 115 ms.
+
+## A host that withholds CPU time
+
+Dense runs on a shared virtual machine measure its host. With 30 to 55% of the CPU time stolen, `month-end` answered 68.5% of the receipts in time
+and violated P2, P3 and P6. At c8259e7, on a machine that was touching its memory for the first time, `month-end` had a p99 of 298 ms, and
+`month-end-standby` one of 117 ms and violated P3. Later runs on such machines touch the memory first, and the report shows the stolen time.

@@ -26,6 +26,18 @@ The lag comes from a timer of 10 ms. The coordinator's tick of 100 ms would run 
 - Under a quota, an ejected gateway has no lag, so it returns. Detecting it again took 4.6 s, in which 3,200 receipts
   failed. For 5 s after a return, one slow window now suffices: 0.6 and 1.1 s in two runs.
 
+## Result
+
+The command of the next section with the Java client, and the starvation from 15 s after the gateway's start. Both commits ran at the same time.
+
+| Receipts, seeds 1 to 3 | fa7abc0 | 36d16f9 |
+|---|---|---|
+| p99 | 90.2, 90.5 ms, infinite | 34.7, 35.4 ms, infinite |
+| In time | 100, 100, 84.3% | 100, 100, 83.4% |
+
+During the third pair, two other clusters started at a higher priority and saturated the machine for 10 s. Both runs violated P2, P3 and P6
+in those seconds. Plain clients that follow only readiness gain nothing.
+
 ## Result with the refusals
 
 `starve.py --output DIR -- bin/modelpool bench month-end-no-surge --scale 0.1 --compute wait --warm-up 20 --protocol P --seed S`,
