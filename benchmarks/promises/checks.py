@@ -2,11 +2,12 @@
 
 import bisect
 import hashlib
+import itertools
 import json
 from collections import Counter
 from collections.abc import Callable, Iterable
 
-from history import History, Request
+from history import History, Request, Sample
 from workload import MODELS
 
 Verdict = tuple[str, list[str]]
@@ -15,6 +16,10 @@ PROPAGATION_SECONDS = 5
 QUOTA_CHANGE_SECONDS = 4.3
 # Allowance for the network and for scheduling between the gateway's timers and the client.
 CLIENT_DELAY_SECONDS = 0.1
+# Gateways decide from reports that are up to 1 s old, and need 1 s more to end an ejection early.
+EJECTION_OVERLAP_SECONDS = 3
+# In these phases, a majority of the gateways is up and connected.
+AVAILABLE_PHASES = ("maintenance", "outage", "disks", "gateways", "restore", "recovered")
 OUTCOMES = {
     **dict.fromkeys(("QUOTA_EXCEEDED", "NO_CAPACITY", "MODEL_LOADING"), ("overload", 429)),
     **dict.fromkeys(("POLICY_STALE", "DRAINING"), ("overload", 503)),
@@ -220,13 +225,55 @@ def check_reserves(history: History) -> Verdict:
 def check_availability(history: History) -> Verdict:
     """P7: gateways without a fault answer 99% of the reserved models' requests, and keep their lease."""
     summaries, violations = [], []
-    for phase in ("maintenance", "outage", "disks", "gateways", "restore", "recovered"):
+    for phase in AVAILABLE_PHASES:
         requests = select_requests(history, phase, "critical") + select_requests(history, phase, "versioned")
         reasons = count_reasons(requests)
         summaries.append(f"{phase} {reasons}")
         if not requests or reasons.get("RESULT", 0) < 0.99 * len(requests) or "POLICY_STALE" in reasons:
             violations.append(summaries[-1])
     return "; ".join(summaries), violations
+
+
+def check_readiness(history: History) -> Verdict:
+    """A gateway without a fault stays ready, also in an overload, and answers /v2/health/preferred."""
+    phases = [phase for phase in history.phases if phase.kind in ("steady", "surge", *AVAILABLE_PHASES)]
+    samples = [
+        sample
+        for sample in history.gateway_samples
+        if any(phase.overlaps(sample.start, sample.start) for phase in phases)
+        and not history.find_faults(sample.source, sample.start - 1, sample.end)
+    ]
+    violations = [
+        f"unexpected status: {sample}"
+        for sample in samples
+        if sample.values["ready"] != 200 or sample.values["preferred"] not in (200, 503)
+    ]
+    return f"{len(samples)} samples", violations if samples else ["no samples"]
+
+
+def is_ejected(sample: Sample) -> bool:
+    return sample.values == {"ready": 200, "preferred": 503}
+
+
+def check_preference(history: History) -> Verdict:
+    """At most a quarter of the gateways, or one of three, stay ejected. One that stays unready is not preferred."""
+    samples = history.gateway_samples
+    gateways = {sample.source for sample in samples}
+    ejected_samples = list(filter(is_ejected, samples))
+    violations = []
+    for first in ejected_samples:
+        window = [sample for sample in samples if first.start <= sample.start <= first.start + EJECTION_OVERLAP_SECONDS]
+        ejected = {sample.source for sample in window} - {sample.source for sample in window if not is_ejected(sample)}
+        if len(ejected) > max(1, len(gateways) // 4):
+            violations.append(f"{sorted(ejected)} of {len(gateways)} gateways are ejected from {first.start:.1f}")
+    for gateway in sorted(gateways):
+        violations += [
+            f"preferred while not ready: {sample}"
+            for sample, following in itertools.pairwise(sample for sample in samples if sample.source == gateway)
+            if sample.values == {"ready": 503, "preferred": 200} and following.values["ready"] == 503
+        ]
+    statuses = dict(Counter(f"{sample.values['ready']}/{sample.values['preferred']}" for sample in samples))
+    return f"samples by status of ready/preferred: {statuses}", violations
 
 
 def check_failover(history: History) -> Verdict:
@@ -276,6 +323,8 @@ ALL_CHECKS = GENERAL_CHECKS | {
     "P2 latency": check_latency,
     "P7 availability": check_availability,
     "quota loans": check_quota_loans,
+    "readiness": check_readiness,
+    "preference": check_preference,
 }
 
 

@@ -79,6 +79,7 @@ class History:
     changes: list[Change] = field(default_factory=list)
     pool_samples: list[Sample] = field(default_factory=list)
     worker_samples: list[Sample] = field(default_factory=list)
+    gateway_samples: list[Sample] = field(default_factory=list)
     replica_samples: list[Sample] = field(default_factory=list)
     load_averages: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)

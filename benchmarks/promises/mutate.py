@@ -65,6 +65,21 @@ def refuse_below_quota(history: History) -> None:
     checks.select_requests(history, "gateways", "light")[1].headers["modelpool-reason"] = "QUOTA_EXCEEDED"
 
 
+def lose_readiness(history: History) -> None:
+    surge = next(phase for phase in history.phases if phase.kind == "surge")
+    next(sample for sample in history.gateway_samples if sample.start > surge.start).values["ready"] = 503
+
+
+def eject_all_gateways(history: History) -> None:
+    for sample in history.gateway_samples[-100:]:
+        sample.values["preferred"] = 503
+
+
+def prefer_unready_gateway(history: History) -> None:
+    for sample in [sample for sample in history.gateway_samples if sample.source == "gateway-0"][-2:]:
+        sample.values.update(ready=503, preferred=200)
+
+
 MUTATIONS: list[tuple[Callable[[History], None], checks.Check]] = [
     (corrupt_output, checks.check_replies),
     (drop_reply, checks.check_replies),
@@ -78,6 +93,9 @@ MUTATIONS: list[tuple[Callable[[History], None], checks.Check]] = [
     (lose_lease, checks.check_availability),
     (refuse_after_recovery, checks.check_failover),
     (refuse_below_quota, checks.check_quota_loans),
+    (lose_readiness, checks.check_readiness),
+    (eject_all_gateways, checks.check_preference),
+    (prefer_unready_gateway, checks.check_preference),
 ]
 
 

@@ -76,6 +76,13 @@ def sample_worker(cluster: Cluster, worker: str) -> None:
         )
 
 
+def sample_gateway(cluster: Cluster, gateway: str) -> None:
+    """Records the HTTP status of each health endpoint, or 0 if there is no reply."""
+    start = time.monotonic()
+    values = {name: cluster.call_http(gateway, f"/v2/health/{name}")[0] for name in ("ready", "preferred")}
+    cluster.history.gateway_samples.append(Sample(gateway, start, time.monotonic(), values))
+
+
 def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
     markers = itertools.count(2)
 
@@ -97,6 +104,7 @@ def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
         lambda: cluster.history.load_averages.append(os.getloadavg()[0]),
         *(partial(cluster.read_pool, controller) for controller in cluster.list_nodes("controller")),
         *(partial(sample_worker, cluster, worker) for worker in cluster.list_nodes("worker")),
+        *(partial(sample_gateway, cluster, gateway) for gateway in cluster.list_nodes("gateway")),
     ]
     threads = [threading.Thread(target=repeat_action, args=[action], daemon=True) for action in actions]
     for thread in threads:
