@@ -11,15 +11,9 @@ benchmarks/promises/mutate.py /tmp/check                            # tests the 
 sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
 ```
 
-On 8661dc6, P1 to P5 and P7 held in three runs, and a rolling upgrade from 54bf53e passed. One of the three runs violated
-the promise that a model well below its quota loses nothing when a gateway fails (finding 12).
-
-On c939ed0, which addresses that finding, P1 to P5 and P7 held in two more runs, as did the check of P6's replicas. Both runs
-failed the check of quota loans, with 38 refusals and with 1 (findings 12 and 13). Each case followed the backlog of a paused
-gateway.
-
-With `quota-pause-backlog.md`, the unchanged check of quota loans passed in all eight runs on eb68ce1 and 366c30f. They ran four at
-a time on an overloaded machine, without a raised scheduling weight. Six of them had late replies, and one failed P7 (finding 14).
+On 6c6f393, every check passed in all three runs (24 to 26), and in a rolling upgrade from 54bf53e. Two of the runs repeat the
+seeds and sizes that had failed the check of quota loans (findings 12 and 13) and P7 (finding 14). No gateway was ejected in them, so
+they do not exercise the fix of finding 14. Three minor defects of prefetching, found by reading, are open (findings 17 to 19).
 
 ## Promises and their checks
 
@@ -35,6 +29,8 @@ a time on an overloaded machine, without a raised scheduling weight. Six of them
 | P6 | A reserve lacks at most one ready replica for each worker with a fault in the last 10 s. With ten workers, 20 models compete for 30 residents. |
 | P7 | Without controllers and store, gateways without a fault keep their lease and answer 99% of two reserved models' requests. The same holds during gateway faults, rollouts, disk losses, a forced restore, and after recovery. |
 | Failover | A gateway gives no critical request a 429 in the 2 s after its recovery. |
+| Readiness | A gateway without a fault is ready in the surge and in the phases of P7, and answers `/v2/health/preferred` with 200 or 503. |
+| Preference | At most a quarter of the gateways, or one of three, are ejected for 3 s together. One that stays unready is not preferred. |
 | Quota loans | From a gateway's fault until 2 s after it, no other gateway answers `QUOTA_EXCEEDED` for two models at about 20% of their quotas. |
 | Forced restore | It refuses a backup with a digest that was revoked since. With `--keep-models`, it yields the newest models and keys. |
 | Recovery | Every node becomes ready again from its `command`, and every change is acknowledged in the end. |
@@ -55,16 +51,17 @@ one model has 48 replicas, more than the 32 that a gateway always uses. The phas
 7. 60 s of random faults on a gateway, a controller and a worker at once, with rollouts, revocations and quota changes.
 8. A backup, the revocation of a digest and a key, the loss of every controller's disk, and a forced restore.
 
-`mutate.py` adds twelve violations to a history, one at a time. All were detected on run 11's.
+`mutate.py` adds fifteen violations to a history, one at a time. All were detected on run 24's.
 
-Not covered: gRPC and the Java client under faults, TLS, real artifact sizes, `burn` mode, and CPU isolation. P6 is
+Not covered: gRPC and the Java client under faults, TLS, real artifact sizes, `burn` mode, CPU isolation, a gateway that is short of
+CPU time, prefetching, and the limit on a resumed gateway's backlog. P6 is
 judged from the leader's status and says nothing about reserved slot time, except through P2. A request without a reply is
 excused during SIGTERM too, so draining is not checked. Excerpts are checked through each worker's revision and P5, and
 subsets only through the replies.
 
 ## Runs
 
-The 32-core machine was shared with other work, and the runs had a raised scheduling weight. Every run is listed.
+The 32-core machine was shared with other work, and all runs but 16 to 23 had a raised scheduling weight. Every run is listed.
 
 | Run | Commit | Seed | Gateways, workers | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -91,6 +88,9 @@ The 32-core machine was shared with other work, and the runs had a raised schedu
 | 21 | 366c30f | 24 | 6, 10 | 137,288 | 84 | 559 | 12 | 104 ms | 0.70 s | P7 fails: 93.9% (finding 14). 230 late replies |
 | 22 | 366c30f | 26 | 8, 10 | 141,008 | 86 | 593 | 13 | 160 ms | 0.76 s | 19 late replies |
 | 23 | 366c30f | 27 | 5, 10 | 127,731 | 76 | 509 | 11 | 166 ms | 0.68 s | 14 late replies |
+| 24 | 6c6f393 | 23 | 3, 10 | 99,464 | 79 | 451 | 13 | 40 ms | 0.52 s | All hold |
+| 25 | 6c6f393 | 24 | 6, 10 | 117,821 | 85 | 533 | 12 | 42 ms | 0.71 s | All hold |
+| 26 | 6c6f393 | 31 | 8, 56 | 118,540 | 134 | 575 | 16 | 39 ms | 0.85 s | All hold |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -104,6 +104,10 @@ average 35 against 91).
 The late replies of runs 16 to 23 fail the check of P1's deadlines, by up to 1.4 s. The load average was about 90 on 32 cores. In runs 16, 19,
 20 and 23, the generator itself was at least 0.3 s behind its schedule around every late reply. In runs 21 and 22 it was up to 3.0 and 0.9 s behind, but
 not around every one. Three of the four clusters on 366c30f had late replies in the same seconds. These runs therefore say nothing about deadlines.
+They ran four at a time, and all passed the check of quota loans.
+
+Runs 24 and 25 ran together, at a load average of up to 28 and a steal time of 0.7% (7.5% in the worst 5 s). Run 26 ran beside the
+upgrade, at up to 16 and 0.3% (1.7%). No reply was more than 22 ms past its deadline. The checks of readiness and preference came with run 24.
 
 Besides these, the interface was tried with one-off scripts on default and odd-sized clusters: every command in the
 runbook, round trips, `If-Match`, the three flags, about 40 bad pools, files and options, restarts of each role without
@@ -121,8 +125,9 @@ by force onto empty disks.
 | 6296c58 | 12 | Workers, gateways | 57,135 | 6.4 s, the whole partition | P4 fails (finding 11) |
 | 6296c58 | 12 | Gateways, workers | 52,812 | 6.1 s, the whole partition | P4 fails (finding 11) |
 | 8661dc6 | 14 | Workers, gateways | 50,412 | 0.55 s | All hold |
+| 6c6f393 | 32 | Workers, gateways | 50,596 | 0.54 s | All hold |
 
-In all three, P1, P3, P5 and P6 held, and every critical request to a running gateway got a result. The first run also reported two
+In all four, P1, P3, P5 and P6 held, and every critical request to a running gateway got a result. The first run also reported two
 errors of the check itself. It took the counter that its own restore had lowered for a stale read, and it expected the
 revocation of a digest that it had approved again. The check now compares a revocation that stays.
 
@@ -144,6 +149,11 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 12 | One of three gateways was killed 1.2 s after another had become ready from a restart. For 0.9 s, both survivors refused all 33 requests of two reserved standard models at about 20% of their quotas. The killed gateway had resumed from a pause 9.3 s earlier, and its backlog had kept whole shares lent (`quota-partial-loans.md`). Run 14 repeated that sequence on c939ed0 without a refusal. But in its phase 3, a gateway was isolated 6.0 s after another had resumed from a pause of 6.2 s, and the two connected gateways refused 38 requests of one of those models in 0.8 s. That fits the case that c939ed0 leaves, in which the resumed gateway is not the aggregator; the aggregator was not identified. | Fixed in eb68ce1 (`quota-pause-backlog.md`). Critical models were unaffected |
 | 13 | The same models got single refusals on other gateways, 0.1 to 0.7 s after a paused gateway resumed: 1 of 10,200 and 6 of 11,543 requests around gateway faults. Run 15 had 1 of 9,756, in phase 3, 0.25 s after a gateway resumed from a pause of 6.2 s. | Fixed in eb68ce1 (`quota-pause-backlog.md`) |
 | 14 | While the whole machine was short of CPU time, the gateway with twice the traffic ejected itself at a lag of 30 ms. For 36 s it answered all 696 critical requests with `POLICY_STALE`, also while it served a model of 10 ms in a median of 18 ms. The check's clients do not fail over. | Seen on 366c30f. Fixed: an ejected gateway refuses nothing (`slow-gateway.md`) |
+| 15 | The lock files of `StartPermits` had predictable names in the shared temporary directory, and were readable by all. A read lock on one blocked a process's first request for a permit, which costs each worker's start its timeout of 10 s. With a FIFO in its place, 40 of 40 requests blocked and leaked a thread each. | Fixed in 1e3112c. With a directory that is foreign, open to others or a symbolic link, none of 40 blocks |
+| 16 | A start that meets a permit which its own process holds or waits for proceeds without one: 39 of 40 while all permits were taken. | Accepted; the class comment says so |
+| 17 | `Fetch.raisePriority` changes only the worker's own order. A critical load that joins a running prefetch keeps the priority `bulk` at the tracker and its current peers, so it can wait 2 s for a store permit, and behind other uploads. | Open; not reproduced |
+| 18 | A running prefetch counts as in use in the cache and cannot be cancelled. With a nearly full `--cache-size`, a pinned load can fail until it ends, which takes up to 120 s if it stalls. It never evicts a replica's file. | Open; not reproduced |
+| 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
 
 ## Review of changes to the other checkers
 
@@ -176,5 +186,16 @@ From 8661dc6 to c939ed0, `QuotaLoanTest` only gained two tests, and no test beca
 - The test of a failure after a restart passed before the fix too, according to `quota-partial-loans.md`.
 - The promise became narrower: P6 now also requires that the model has used less than half of its `burst` for 10 s.
 
-In eb68ce1, the test of a pause's backlog asserts that no gateway aggregates, because the backlog no longer causes that. Its traffic, fault and limit
-are the same. `QuotaFaultTest` covers every choice of aggregator, paused gateway and second fault. The author of the change wrote this paragraph.
+From f9d8cd8 to 6c6f393, no test or checker became less strict. The tests were read, not run, for this review:
+
+- `bench.check`, the existing scenarios and the simulator's checkers are unchanged. `month-end-no-faults` is new.
+- `QuotaLoanTest.backlogOfAPausedGatewayDoesNotMakeTheOthersDependOnIt` now asserts that no gateway aggregates after the backlog, instead
+  of that the resumed one does. Its traffic, fault and limit of no refusal are the same. By itself it no longer kills an aggregator.
+  `QuotaFaultTest` does, with the same limit: it elects each gateway before the pause, for every choice of paused gateway and second fault.
+  It does not assert that the elected gateway still aggregates at the second fault.
+- The other changes add tests or adapt fixtures to new signatures and paths.
+- P6 became wider, because earlier gateway faults and their backlogs no longer excuse refusals. In exchange, `docs/quotas.md` lets a resumed
+  gateway refuse new non-critical requests with its backlog for 1 s. The check of quota loans has always excluded that gateway for that second.
+
+Reading `StartPermits` and `PrefetchPlanner` gave findings 15 to 19. Reading `PagePrefaulter`, `SlowGatewayDetector`, `PreferenceProbe` and
+`LeaderTerm.runWrite` gave none.
