@@ -47,7 +47,21 @@ Receiving, hashing, writing and forwarding 2 GiB share one CPU, on which hashing
 | 2 | 52.4 ms | 39.6 ms | 12.8 ms | 21 to 33 s |
 | 3 | 63.0 ms | 51.6 ms | 11.4 ms | 23 to 26 s |
 
-Both this goal and the 4.05 s that the time to ready leaves for a fetch are missed. `month-end` also kills one of the four receipt replicas, so the difference includes queueing. The fetches are limited by the first touch of memory on this virtual machine, which huge pages seem to make worse (`huge-pages.md`). Seed 3's run without a surge was stopped by a timeout after its last request, so its figure comes from its history and it has no report.
+Both this goal and the 4.05 s that the time to ready leaves for a fetch are missed. `month-end` also kills one of the four receipt replicas, so the difference includes queueing. The fetches were limited by the first touch of memory on this virtual machine and by the pacer (`huge-pages.md`). Seed 3's run without a surge was stopped by a timeout after its last request, so its figure comes from its history and it has no report.
+
+### Without the faults
+
+The same on ten two-core VMs with `modelpool host`, at about 2f8652e (with prefaulting on every worker), unless marked. Receipt p99 from second 15 on:
+
+| Seed | `month-end-no-surge` | `month-end-no-faults` | The same at f9d8cd8 | `month-end` |
+|---|---|---|---|---|
+| 1 | 47.8 ms | 74.4 ms (+26.6) | 72.2 ms | 80.3 ms (+32.5) |
+| 2 | 49.9 ms | 80.7 ms (+30.8) | 70.1 ms | Void: I trained caches on the hosts meanwhile (125.6 ms) |
+
+The faults are the smaller part, and **most of the difference is queueing, not interference**. After the loads have ended, the p99 is
+still 66 to 71 ms. Without a surge, receipts overflow into idle shared slots; with one, they have their four exclusive slots, and a
+simulated queue of four servers at 75 requests/s and 31 ms waits 28 ms at p99. With eight or forty servers it does not wait. At 100
+workers, a full pool costs 5 ms, and the transfers 25 ms more (`real-machines.md`).
 
 ## Other sessions and kernel threads
 

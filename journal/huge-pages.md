@@ -50,16 +50,71 @@ ran three fetches before and three after the change on each of four eight-core V
 | Third fetch | 17 to 19 s | 18 to 20 s, and **33 s** once |
 
 On a busy 32-core machine, side by side, padding took 24 s against 13 s without it, and 32 s against 26 s with pacing off,
-and 1.6 to 1.8 times the CPU time. **The cause of the longer fetches is not established.**
-
-- Writeback is a part: in a swarm, padding reached the disk before its chunk arrived, and a worker wrote 1.33 times the
-  file. A swarm now picks both chunks of a block in succession, which gave 1.13 under continuous writeback. The figures
-  for the four VMs predate that; those for the 32-core machine do not.
-- The pacer is not the cause, since the difference remains without it.
-- The remaining guess is that a 2 MiB allocation always gets memory that went back to the host, whereas a smaller one first
-  uses fragments that did not.
+and 1.6 to 1.8 times the CPU time. Writeback was a part: in a swarm, padding reached the disk before its chunk arrived, and a
+worker wrote 1.33 times the file. A swarm now picks both chunks of a block in succession, which gave 1.13 under continuous
+writeback. The figures for the four VMs predate that; those for the 32-core machine do not.
 
 Where the link is the limit there was no loss: in the full tier, the pinned replicas were ready after 51 to 61 s both
 before and after. Huge pages stay, because the receipts' tail comes first.
 
 A cached file that is read back from disk gets the folios that readahead chooses; that was not measured.
+
+## Why fetches were slow
+
+Two causes, found on idle eight-core VMs. I had ruled out the first from the runs on the busy machine, wrongly.
+
+1. **The pacer took the receiver's stalls for a queue.** One fetch from the store took 43 s, in which the transfer thread ran
+   for 16 s; without pacing it took 12.6 s. A 2 MiB write stalls the receiver twice as long as a 1 MiB write, which is the likely
+   reason why padding made it worse. `transfer-pacing.md` has the fix.
+2. **One thread did all first touches.** Without the pacer's losses, a fetch is as long as that thread's CPU time.
+
+The floor, from a C program that brings 2 GiB into the page cache. The cost varies with the state of the host, so these are ranges over
+all runs. The last column is the wake-up delay of a normal thread on the same CPU, with the program in `SCHED_IDLE`.
+
+| Method | Time | Wake-up delay, p50 / p99 |
+|---|---|---|
+| Writes of 2 MiB | 4.1 to 9.3 s | 0.3 / 0.7 ms |
+| Writes of 1 MiB | 5.4 to 9.8 s | 0.4 / 0.8 ms |
+| Writes of 2 MiB, to memory that was freed a moment ago | 0.5 s | |
+| `MADV_POPULATE_READ` on a mapping of the empty file: 1, 2, 4, 8 threads | 3.3 to 7.8, 1.9 to 2.0, 0.9, 0.5 to 1.3 s | **5.4 / 10.2 ms** |
+| Writes of 2 MiB, each after freeing an anonymous huge page that 1 or 3 other threads touched (**chosen**) | 4.1 s; 2.5 to 2.7 s | 0.4 / 0.7 ms for the touch |
+
+- My guess that a 2 MiB allocation costs more than two smaller ones was wrong.
+- Writes to one file hold its lock, so they cannot run in parallel.
+- Populating the mapping is the fastest and would have replaced the padding, but this kernel does not preempt it: the worker's event
+  loop would wait 5 ms whenever it woke on that CPU. I measured that just before building it.
+- Reusing an evicted artifact's pages was not built. The cache holds four times the worker's memory, so a surge rarely evicts a file.
+
+`PagePrefaulter` is the chosen method. One worker fetches 2 GiB from the store over loopback, capped at 1.25 GB/s. The variants
+alternated, and the files of earlier fetches were kept, so that no fetch got their memory. Seconds, every run:
+
+| Worker | Before | Pacer only | Prefaulter only | Both | Plain write, afterwards |
+|---|---|---|---|---|---|
+| 8 CPUs | 6.0, 13.3 | 9.4, 10.4 | 4.2 | 4.1, 4.0 | 7.5 |
+| 2 CPUs (three prefaulting threads; a two-core worker has one) | 34.3, 14.5, 13.6 | 12.2 | 9.4 | 4.2, 8.3, 7.9 | 8.2 |
+| 1 CPU, shared with a busy process; files not kept (prefaulting is now off here) | 20.2, 21.2 | | | 16.9, 16.8 | |
+| Three workers on 8 CPUs, slowest; files not kept | 22.1, 14.4 | | | 8.4, 7.6 | |
+
+The 6.0 and 4.2 s in the first two rows were each VM's first fetch, in which the touch was cheap. The goal leaves 4.05 s. A worker
+with eight CPUs is at that limit. One with two cannot reach it here: the touch takes 8 s of CPU time, hashing 2 s, and receiving and
+writing about 4 s. The prefaulter adds about 1 s of CPU time in all, and with one CPU it gains only by taking a larger share of it.
+It was not measured on a machine whose first touch is cheap.
+
+### Beside a critical model
+
+Two groups of ten two-core VMs ran `month-end-no-faults` with twice the receipt reserve, so that receipts do not queue and eight workers
+fetch on their one shared CPU. Links limit these fetches. Receipt p99 in ms over the first 20 s of the transfers, by group:
+
+| Variant | First group | Second group | Median 2 GiB fetch, s |
+|---|---|---|---|
+| Before | 63.5, 75.3 | 55.1, 57.5, 57.1 | 24 to 25; 32 once |
+| Prefaulting on every worker | 74.6 | 66.0 | 25 |
+| The same, and the pacer's undo on short paths only | 72.0, 75.8 | 67.2 | 23 to 25 |
+| Prefaulting only with two or more CPUs (**chosen**) | 66.6, 56.5 | 54.5, 56.7 | **26 to 39** |
+
+I suspected the pacer first, and restricted it; the third row shows no gain from that. Prefaulting on the one shared CPU seems to cost
+about 10 ms, though the runs are few and one run without it was as slow. It cannot gain there, so it is off.
+
+In all four runs of the last row, and one of the first, most fetches ended in the same instant, as if the artifact's only holder were
+the limit. Slower transfers also lower the p99. I found no mechanism by which the change could cause this. With ten holders, the
+median was 27 s (`real-machines.md`).

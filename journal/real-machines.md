@@ -55,6 +55,41 @@ Commit 8ee6b4b, the same layout and commands on other VMs; `huge-pages.md` and `
 - **The workers are no longer the main source of the tail.** In `month-end-standby`, four sampled receipt threads waited for 0.7 to 2.3% of the time that they ran, against 9% before. Two gateways measured 0.3 and 0.6% of their receipts above 50 ms, where the clients measured 1%.
 - **`reload-storm` got worse in one second.** For 0.6 s after the 100 kills, all eight gateways were slow (medians of up to 290 ms, and quota refusals of up to 180 ms), and their threads waited for a CPU 36% of the time. 365 receipts were late or lost. Refusals involve no worker, so the cause is on the gateways' hosts; it was not profiled. The later commit 6678c2d, which paces redials after many failures, has not been run in this tier.
 
+## A quarter of the full tier
+
+Commit 6c6f393: 100 two-core workers, `burn`, real sizes, two four-core gateways (the full tier's load on each) and one generator. The
+partition of two workers was real but late, from 44 to 90 s instead of 18 to 63 s. Clock error was at most 14 ms.
+
+| | Goal | `month-end` (`--extend 50`) | `reload-storm` (`--extend 40`) |
+|---|---|---|---|
+| P1 to P6 | Hold | Held | Held |
+| Receipt p50 / p99 | 60 ms at p99 | 36.5 / **62.9 ms** | 36.2 / 49.2 ms |
+| Worst second | 180 ms | 81.8 ms | 70.1 ms |
+| Receipts in time | 99.9% | All 97,110 | All 74,990 |
+| Invoice goodput after scale-out | 90% of the bound | 1,207/s (91%); 1,278/s later | 1,375/s (100%) |
+| Time to 90% of the bound, in steps of 5 s | 54 s | 45 s | 25 s |
+| Receipt reserve whole again | | 9.9 s; 8.1 s after the partition | 5.1 s |
+| A 2 GiB fetch under load | | Median 27 s; three took 61 to 64 s | 11 to 22 s |
+
+**The gateways' stall after the kills is gone.** The receipts' p99 was 57 ms in the second of the 25 kills. Since the number of closed links
+may matter, the same hosts also ran 400 workers, four each, with `wait`, small artifacts and a quarter of the traffic. After 100 kills, that
+second's p99 was 52.5 ms, every receipt was in time, and a gateway waited for a CPU at most 9% of the time, against 36%. The code before 6678c2d was
+not run here, so its credit for this is an inference.
+
+**The tail during transfers remains**, and comes from the workers' hosts. Seven workers with a receipt replica were sampled each second:
+
+| `month-end` | Before the surge | During the transfers | Afterwards |
+|---|---|---|---|
+| Receipt p50 / p99, ms | 35.2 / 41.0 | 40 to 44 / **67 to 78** | 36.2 / 45.9 |
+| A receipt's thread waits for its CPU, as a share of its run time | 1% | 11 to 13% | 2% |
+| Cores that the hypervisor withholds from such a worker | 0.015 | 0.2 | 0.01 |
+| Cores of its tunnel process | 0.02 | 0.2 | 0.02 |
+| Its event loop waits for a CPU, per second | 3 ms | 40 ms | 18 ms |
+
+A profile of four such workers in a smaller run showed the loader threads on the shared CPU only. On the exclusive CPU, the tunnel took 6 to
+9%, and the kernel's network threads up to 12%. The product cannot bind either. What it could do is to transfer more slowly on workers
+with an exclusive slot, at the expense of the scale-out, which has 9 s of slack; that was not built.
+
 ## 10x tier: 4,000 workers, 602 models, 105,000 requests/s
 
 `month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**

@@ -47,3 +47,31 @@ small models' 86 quota refusals in the first run came within 2 s of a gateway's 
 
 From second 302 to 1,792 of the first run, a controller went from 182 to 173 MiB, a gateway from 405 to 413, a worker from
 49 to 50 and the store from 72 to 75. Threads and descriptors stayed within 2 and 3.
+
+## Does memory leak?
+
+No. In a soak at 8661dc6, the mean controller went from 160 to 198 MiB between minutes 5 and 30, and the mean gateway from 407
+to 446. The means hide that faults replace the processes. At f9d8cd8, two soaks (seed 3) ran on idle eight-core VMs with native
+memory tracking, and every two minutes `jcmd` read each process and forced a full collection. In one, the random faults spared the
+controllers and gateways, so that they aged for 30 minutes. All promises held in both.
+
+| MiB, at age 5 / 29 minutes | PSS | Live heap | Direct buffers | Code and metaspace | Freed, but kept by glibc |
+|---|---|---|---|---|---|
+| Leader | 190 / 196 | 14.6 / 14.8 | 22.5 / 23.0 | 54 / 55 | 8 / 23 |
+| Follower that never led | 158 / 159 | 10.9 / 11.0 | 21.2 / 21.2 | 37 / 37 | 20 / 20 |
+| Gateway (the other three are within 7 MiB) | 387 / 388 | 9.7 / 9.3 | 2.6 / 2.6 | 36 / 37 | 29 / 29 |
+
+- **A controller grows once, by about 40 MiB, when it first leads**, mostly for the classes and code of the planner and the admin API.
+  With faults, all three have led by minute 30: 198 MiB in this run too. The leader's only growing class is its bounded list of
+  placement events.
+- **A gateway that restarts under load is up to 35 MiB larger**, from its first minute on: 382 to 422 MiB against 385 to 400. The difference is
+  free memory in glibc's arenas (up to 59 MiB), most likely the JIT compiler's scratch space. No gateway grew by more than 7 MiB after
+  its second minute. The 446 MiB did not recur.
+- Periodic trimming (`-XX:TrimNativeHeapInterval`) could return those 20 to 59 MiB. It holds the allocator's lock meanwhile, and
+  the memory is bounded, so it was not tried.
+
+The forced collections keep the old generation from filling. Without them a controller may touch up to 70 MiB more of it before
+its first full collection.
+
+These VMs also exposed two defects of local clusters: namespaces inherited `arp_ignore=1` and were unreachable, and ports were
+chosen inside an ephemeral range that began at 16384.

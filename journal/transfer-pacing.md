@@ -45,3 +45,26 @@ p99 in ms, and the transfer's seconds.
 With an idle round trip of 1.3 ms the model keeps a mean queue of 11 ms out of 50, not the 1.4 ms that it keeps at 0.1 ms:
 on a noisy path, throughput was preferred to the last milliseconds. At 10 MB/s the probe's p99 was 14 to 24 ms in steps 4 and 5. The final
 controller's effect on request delay has not been measured on real hosts.
+
+## A receiver that stalls
+
+Linux delays an acknowledgement until the application reads, if the receive window could not advance otherwise. A worker that
+spends 5 to 15 ms in one write, or waits for a CPU, therefore shows round trips of 2 to 5 ms on loopback. The pacer read them as
+a queue, and since a lower rate does not shorten a stall, it kept cutting: `ss` showed rates down to 15 MB/s, and a fetch that needed
+16 s of CPU time took 43 s (`huge-pages.md`).
+
+| Option | Verdict |
+|---|---|
+| Acknowledge at once (`TCP_QUICKACK`, `SO_RCVLOWAT`) | The first does not last, and the second also delays the reader's wake-up. Not built. |
+| Always wait 30 ms before cutting | Steps 1 and 2 above show what late detection costs. Not built. |
+| Recognize a stall by its end, undo its cuts, and require the next delay to last longer (**chosen**) | At the end of a stall, the bytes in flight fall more than twice as fast as they were sent. A queue drains more slowly than it filled. |
+
+| | Before | After |
+|---|---|---|
+| Time of a fetch / CPU time of its thread, idle VMs | 1.04, 1.19, 1.22, 1.24, 2.5, 2.7 | 1.01, 1.02, 1.08 |
+| Model in `DelayPacerTest`: share of the receiver's possible rate | 50 to 61% | Over 90% |
+| `pacing 400mbit reno 256MiB`: probe p99, ms; seconds | 1.3, 1.5; 5.8, 5.8 | 2.4, 1.6; 5.8, 5.8 |
+| `pacing 800mbit cubic 512MiB` | 1.3, 2.8; 5.8, 6.1 | 1.7, 1.7; 5.8, 5.8 |
+
+The collapse is intermittent: a run without one is within 25% of its CPU time. The undo applies only below an idle round trip of 0.7 ms. On a longer
+path, the 24 round trips that a delay must last already exceed most stalls.
