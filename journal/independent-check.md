@@ -13,7 +13,7 @@ sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 mi
 
 On 6c6f393, every check passed in all three runs (24 to 26), and in a rolling upgrade from 54bf53e. Two of the runs repeat the
 seeds and sizes that had failed the check of quota loans (findings 12 and 13) and P7 (finding 14). No gateway was ejected in them, so
-they do not exercise the fix of finding 14. Three minor defects of prefetching, found by reading, are open (findings 17 to 19).
+they do not exercise the fix of finding 14. Two minor defects of prefetching, found by reading, are open (findings 17 and 19).
 
 ## Promises and their checks
 
@@ -152,7 +152,7 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 15 | The lock files of `StartPermits` had predictable names in the shared temporary directory, and were readable by all. A read lock on one blocked a process's first request for a permit, which costs each worker's start its timeout of 10 s. With a FIFO in its place, 40 of 40 requests blocked and leaked a thread each. | Fixed in 1e3112c. With a directory that is foreign, open to others or a symbolic link, none of 40 blocks |
 | 16 | A start that meets a permit which its own process holds or waits for proceeds without one: 39 of 40 while all permits were taken. | Accepted; the class comment says so |
 | 17 | `Fetch.raisePriority` changes only the worker's own order. A critical load that joins a running prefetch keeps the priority `bulk` at the tracker and its current peers, so it can wait 2 s for a store permit, and behind other uploads. | Open; not reproduced |
-| 18 | A running prefetch counts as in use in the cache and cannot be cancelled. With a nearly full `--cache-size`, a pinned load can fail until it ends, which takes up to 120 s if it stalls. It never evicts a replica's file. | Open; not reproduced |
+| 18 | A running prefetch counts as in use in the cache and cannot be cancelled. With a nearly full `--cache-size`, a pinned load can fail until it ends, which takes up to 120 s if it stalls. It never evicts a replica's file. | Reproduced and fixed after the runs: such a load cancels the prefetches (`ArtifactCacheTest`) |
 | 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
 
 ## Review of changes to the other checkers

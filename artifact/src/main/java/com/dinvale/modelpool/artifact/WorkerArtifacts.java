@@ -23,7 +23,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final Executor workerLoop;
     private final TransferEngine engine;
     private final TransferWarmUp warmUp;
-    private final boolean cacheEnabled;
+
     private volatile boolean closed;
 
     /**
@@ -37,7 +37,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             Consumer<TrackerRequest> tracker,
             Runnable threadInitializer) {
         this.workerLoop = workerLoop;
-        cacheEnabled = settings.cacheEnabled();
+
         try {
             engine = new TransferEngine(
                     loop,
@@ -81,10 +81,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
 
     /** Fetches {@code artifact} into the cache at the lowest priority, unless the cache is disabled. */
     public void prefetchArtifact(ApprovedArtifact artifact) {
-        if (cacheEnabled) {
-            ArtifactLease lease = acquire(artifact, Priority.BULK);
-            lease.getFile().whenComplete((file, cause) -> lease.release());
-        }
+        submitTask(() -> engine.prefetchArtifact(artifact));
     }
 
     /** A leader has welcomed the worker. */

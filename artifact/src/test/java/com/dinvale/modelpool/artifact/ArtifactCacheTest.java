@@ -45,6 +45,18 @@ class ArtifactCacheTest {
     }
 
     @Test
+    void loadTakesTheCacheSpaceOfARunningPrefetch() throws IOException {
+        ApprovedArtifact prefetched = fleet.pushArtifact(SIZE, 1);
+        ApprovedArtifact loaded = fleet.pushArtifact(SIZE, 2);
+        Worker worker =
+                fleet.addWorker("worker", fleet.createSettings(TransferScheme.CHAIN, SIZE, SIZE), Security.LOOPBACK);
+
+        worker.prefetch(prefetched);
+
+        assertThat(worker.load(loaded).getFile().join()).hasSameBinaryContentAs(fleet.directory.resolve("input-2"));
+    }
+
+    @Test
     void restartFetchesNothingAndDeletesPartialFiles() throws IOException {
         ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
         Worker first = startWorker(SIZE);

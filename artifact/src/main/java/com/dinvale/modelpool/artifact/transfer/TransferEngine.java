@@ -24,6 +24,9 @@ public final class TransferEngine {
     private final Consumer<TrackerRequest> tracker;
     private final TransferMetrics metrics = new TransferMetrics();
     private final Map<String, Demand> demands = new HashMap<>();
+    /** The leases of the running prefetches, by digest. */
+    private final Map<String, CompletableFuture<Path>> prefetches = new HashMap<>();
+
     private final ArtifactCache cache;
     private final ChunkVerifier verifier;
     private final Downloader downloader;
@@ -82,6 +85,22 @@ public final class TransferEngine {
         if (demand != null && demand.leases.remove(lease) && demand.leases.isEmpty()) {
             demand.endDemand();
         }
+    }
+
+    /** Fetches {@code artifact} without keeping a lease. A load that lacks cache space cancels the fetch. */
+    public void prefetchArtifact(ApprovedArtifact artifact) {
+        String digest = artifact.getDigest();
+        if (settings.cacheEnabled() && !demands.containsKey(digest)) {
+            CompletableFuture<Path> lease = new CompletableFuture<>();
+            prefetches.put(digest, lease);
+            lease.whenCompleteAsync((file, cause) -> endPrefetch(digest, lease), loop);
+            acquireArtifact(artifact, Priority.BULK, lease);
+        }
+    }
+
+    private void endPrefetch(String digest, CompletableFuture<Path> lease) {
+        prefetches.remove(digest, lease);
+        releaseArtifact(digest, lease);
     }
 
     public void onLeaderSession() {
@@ -169,7 +188,12 @@ public final class TransferEngine {
             try {
                 entry = cache.createEntry(artifact.getDigest(), artifact.getSizeBytes());
             } catch (IOException e) {
-                failLeases(String.valueOf(e.getMessage()));
+                if (prefetches.isEmpty() || prefetches.containsKey(artifact.getDigest())) {
+                    failLeases(String.valueOf(e.getMessage()));
+                } else {
+                    Map.copyOf(prefetches).forEach(TransferEngine.this::endPrefetch);
+                    startFetch();
+                }
                 return;
             }
             fetch = new Fetch(downloader, artifact, priority, entry, failure -> {
