@@ -76,7 +76,7 @@ may matter, the same hosts also ran 400 workers, four each, with `wait`, small a
 second's p99 was 52.5 ms, every receipt was in time, and a gateway waited for a CPU at most 9% of the time, against 36%. The code before 6678c2d was
 not run here, so its credit for this is an inference.
 
-**The tail during transfers remains**, and comes from the workers' hosts. Seven workers with a receipt replica were sampled each second:
+**The tail during transfers remains**, and comes from the workers' hosts. Seven to nine workers with a receipt replica were sampled each second:
 
 | `month-end` | Before the surge | During the transfers | Afterwards |
 |---|---|---|---|

@@ -65,7 +65,7 @@ controllers and gateways, so that they aged for 30 minutes. All promises held in
   With faults, all three have led by minute 30: 198 MiB in this run too. The leader's only growing class is its bounded list of
   placement events.
 - **A gateway that restarts under load is up to 35 MiB larger**, from its first minute on: 382 to 422 MiB against 385 to 400. The difference is
-  free memory in glibc's arenas (up to 59 MiB), most likely the JIT compiler's scratch space. No gateway grew by more than 7 MiB after
+  free memory in glibc's arenas (up to 59 MiB), most likely the JIT compiler's scratch space. No gateway grew by more than about 10 MiB after
   its second minute. The 446 MiB did not recur.
 - Periodic trimming (`-XX:TrimNativeHeapInterval`) could return those 20 to 59 MiB. It holds the allocator's lock meanwhile, and
   the memory is bounded, so it was not tried.
@@ -75,3 +75,17 @@ its first full collection.
 
 These VMs also exposed two defects of local clusters: namespaces inherited `arp_ignore=1` and were unreachable, and ports were
 chosen inside an ephemeral range that began at 16384.
+
+## Seed 4, without forced collections
+
+At 6c6f393, on an idle eight-core VM: 686,930 requests, and all seven promises held. Receipt p99 was 38.1 ms, and **99.73%** were in time
+(goal 99.9%); 1,552 requests of all models were lost with a failed gateway.
+
+| Second | Controller | Gateway | Worker | Store |
+|---|---|---|---|---|
+| 302 | 176, 34, 133 | 409, 14, 139 | 43, 19, 113 | 73, 18, 104 |
+| 902 | 195, 37, 147 | 415, 14, 139 | 43, 19, 114 | 70, 19, 105 |
+| 1,502 | 181, 33, 138 | 420, 14, 136 | 44, 19, 114 | 68, 18, 105 |
+| 1,792 | 168, 32, 146 | 420, 14, 140 | 44, 19, 114 | 71, 19, 104 |
+
+The oldest gateway went from 418 MiB at an age of 2 minutes to 422 at 22. The oldest controller had 198 MiB after 19 minutes.
