@@ -7,6 +7,10 @@ import java.util.Set;
 final class OverloadDetector {
     private static final long WINDOW_NANOS = 100_000_000;
     private static final int SUSTAINED_WINDOW_COUNT = 10;
+
+    /** A window with this many refusals per grant counts as this many windows. One burst spans at most two. */
+    private static final int FLOOD_FACTOR = 4;
+
     private static final int MIN_REFUSALS_PER_WINDOW = 20;
 
     private final TokenBucket bucket;
@@ -36,7 +40,10 @@ final class OverloadDetector {
             boolean overloaded = index == windowIndex + 1
                     && bucket.getTokens(nowNanos) < 1 + bucket.getCapacity() / 2
                     && windowRefusalCount >= Math.max(MIN_REFUSALS_PER_WINDOW, windowGrantCount / 2);
-            overloadedWindowCount = overloaded ? Math.min(SUSTAINED_WINDOW_COUNT, overloadedWindowCount + 1) : 0;
+            int weight = windowRefusalCount >= FLOOD_FACTOR * Math.max(MIN_REFUSALS_PER_WINDOW, windowGrantCount)
+                    ? FLOOD_FACTOR
+                    : 1;
+            overloadedWindowCount = overloaded ? Math.min(SUSTAINED_WINDOW_COUNT, overloadedWindowCount + weight) : 0;
             requesterCount = Math.max(1, windowRequesterIds.size());
             windowIndex = index;
             windowGrantCount = 0;
