@@ -167,6 +167,9 @@ class Benchmark:
             time.sleep(0.5)
         node = self.read_gateway_node(scheme)
         server = Server(node["pid"], int(node["http"].rpartition(":")[2]), int(node["grpc"].rpartition(":")[2]), scheme)
+        # The CPU time of the gateway's own warm-up would count as the requests'.
+        while "warmed up" not in Path(node["log_file"]).read_text():
+            time.sleep(0.5)
         # The model processes hash slowly until they are compiled.
         run_load(server, Load("grpc", "served"), 4, self.load_cpus)
         return server

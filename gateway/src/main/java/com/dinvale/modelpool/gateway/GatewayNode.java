@@ -62,10 +62,14 @@ public final class GatewayNode implements RunningNode {
                         new NodeEndpoints(
                                 node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry))));
         unboundMeters.add(frontend);
-        Thread.ofPlatform().name("warm-up-client").daemon().start(() -> {
-            Warmup.runWarmup(node.security(), settings.routing(), settings.warmupLimit());
-            loop.execute(backend::markWarmedUp);
-        });
+        Thread.ofPlatform()
+                .name("warm-up-client")
+                .daemon()
+                .start(() -> Warmup.runWarmup(
+                        node.security(),
+                        settings.routing(),
+                        settings.warmupLimit(),
+                        () -> loop.execute(backend::markWarmedUp)));
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
     }
 

@@ -46,7 +46,8 @@ public final class GatewayCommand extends NodeCommand {
     @Option(
             names = "--warm-up-limit",
             paramLabel = "DURATION",
-            description = "Longest time spent on compiling the request path before the gateway is ready (default: 3s).")
+            description = "Longest time spent on compiling the request path before the gateway is ready; the rest"
+                    + " follows in the background. 0s skips both (default: 3s).")
     Duration warmupLimit = Duration.ofSeconds(3);
 
     public GatewayCommand() {

@@ -15,13 +15,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and compiles the request path before the gateway is ready. A temporary front end, router and set of links, on a
- * loop of their own, serve loopback traffic that never reaches the pool (journal/gateway-warm-up.md).
+ * Loads and compiles the request path. A temporary front end, router and set of links, on a loop of their own, serve
+ * loopback traffic that never reaches the pool (journal/gateway-warm-up.md). What is left at the time limit runs slowly
+ * while the gateway serves, because live traffic does not compile the refusals that the first overload needs.
  */
 public final class Warmup {
     static final Address LOOPBACK = new Address("127.0.0.1", 0);
@@ -32,6 +36,12 @@ public final class Warmup {
     /** New connections take paths that compiled code must not treat as impossible. */
     private static final int BATCHES_PER_CONNECTION = 1000;
 
+    /** After the time limit, each batch is followed by a pause of this many times its duration. */
+    private static final int PAUSE_FACTOR = 4;
+
+    private static final long MAX_PAUSE_NANOS = 100_000_000;
+    private static final Duration MAX_BACKGROUND_TIME = Duration.ofMinutes(1);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final int LARGE_ELEMENT_BYTES = 100 << 10;
     private static final List<String> MODELS =
             List.of(WarmupPool.CRITICAL_MODEL, WarmupPool.SHARED_MODEL, WarmupPool.REFUSED_MODEL);
@@ -39,16 +49,15 @@ public final class Warmup {
     private final List<byte[]> grpcMessages = new ArrayList<>();
     private final List<byte[]> restRequests = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
-    private final Duration timeLimit;
     private final int maxBatchCount;
     private final long endNanos;
+    private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
     private int batchCount;
     private int resultCount;
 
     private Warmup(Duration timeLimit, int maxBatchCount) {
-        this.timeLimit = timeLimit;
         this.maxBatchCount = maxBatchCount;
-        endNanos = System.nanoTime() + timeLimit.toNanos();
+        endNanos = System.nanoTime() + timeLimit.plus(MAX_BACKGROUND_TIME).toNanos();
         for (String model : MODELS) {
             for (int variant = 0; variant < 4; variant++) {
                 int elementBytes = variant < 2 ? 2048 : 60;
@@ -58,17 +67,25 @@ public final class Warmup {
         }
     }
 
-    /** Blocks for about {@code timeLimit} at most, and returns the number of results. A failure is only logged. */
-    public static int runWarmup(Security security, RoutingOptions options, Duration timeLimit) {
-        return runWarmup(security, options, timeLimit, BATCH_COUNT);
+    /**
+     * Calls {@code onReady} once, after {@code timeLimit} at most, and blocks for up to a minute more. Returns the
+     * number of results. A failure is only logged.
+     */
+    public static int runWarmup(Security security, RoutingOptions options, Duration timeLimit, Runnable onReady) {
+        return runWarmup(security, options, timeLimit, BATCH_COUNT, onReady);
     }
 
-    static int runWarmup(Security security, RoutingOptions options, Duration timeLimit, int maxBatchCount) {
+    static int runWarmup(
+            Security security, RoutingOptions options, Duration timeLimit, int maxBatchCount, Runnable onReady) {
         if (!timeLimit.isPositive()) {
+            onReady.run();
             return 0;
         }
         long startNanos = System.nanoTime();
         Warmup warmup = new Warmup(timeLimit, maxBatchCount);
+        CompletableFuture<Void> reported = warmup.ready
+                .completeOnTimeout(true, timeLimit.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(onReady);
         try (NodeLoop loop = new NodeLoop("warm-up")) {
             RoutingBackend<WarmupPool> backend =
                     loop.callAndWait(() -> startBackend(new Transport(loop, Security.LOOPBACK), options));
@@ -84,6 +101,8 @@ public final class Warmup {
         } catch (IOException | Http2Exception | RuntimeException e) {
             LOG.warn("the warm-up ended early, so the first requests may be slow", e);
         }
+        warmup.ready.complete(true);
+        reported.join();
         LOG.info(
                 "warmed up with {} results in {} ms", warmup.resultCount, (System.nanoTime() - startNanos) / 1_000_000);
         return warmup.resultCount;
@@ -113,8 +132,9 @@ public final class Warmup {
     private void sendTraffic(SocketFactory sockets, Frontend frontend) throws IOException, Http2Exception {
         byte[] largeMessage = WarmupClient.createGrpcMessage(WarmupPool.SHARED_MODEL, LARGE_ELEMENT_BYTES, false);
         while (!isFinished()) {
-            try (WarmupClient client = new WarmupClient(sockets, frontend, timeLimit)) {
+            try (WarmupClient client = new WarmupClient(sockets, frontend, READ_TIMEOUT)) {
                 do {
+                    long batchStartNanos = System.nanoTime();
                     for (int count = 1 + random.nextInt(4); count > 0; count--) {
                         client.addGrpcCall(grpcMessages.get(random.nextInt(grpcMessages.size())));
                     }
@@ -123,6 +143,10 @@ public final class Warmup {
                         client.addCancelledCall(grpcMessages.getFirst());
                     }
                     resultCount += client.exchangeBatch(restRequests.get(random.nextInt(restRequests.size())));
+                    if (ready.isDone()) {
+                        LockSupport.parkNanos(
+                                Math.min(PAUSE_FACTOR * (System.nanoTime() - batchStartNanos), MAX_PAUSE_NANOS));
+                    }
                 } while (++batchCount % BATCHES_PER_CONNECTION != 0 && !isFinished());
             }
         }

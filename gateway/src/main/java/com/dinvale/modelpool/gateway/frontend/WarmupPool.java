@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class WarmupPool implements Coordination {
     static final String CRITICAL_MODEL = "warm-up-critical";
     static final String SHARED_MODEL = "warm-up-shared";
-    /** Its quota is always exhausted. */
+    /** Its quota refuses nearly every request. */
     static final String REFUSED_MODEL = "warm-up-refused";
 
     private static final String DIGEST = Digests.formatDigest(new byte[32]);
@@ -55,6 +56,7 @@ final class WarmupPool implements Coordination {
     private final Listener listener;
     private final WorkerDirectory.Builder directory = WorkerDirectory.newBuilder();
     private final ByteBuf outputs;
+    private final WarmupQuota quota;
     private final PolicySnapshot policy = new PolicySnapshot(Policy.newBuilder()
             .setClusterId("warm-up")
             .setRevision(1)
@@ -62,13 +64,17 @@ final class WarmupPool implements Coordination {
                     .setPriority(Priority.CRITICAL)
                     .setReserveSlots(WORKER_COUNT * SLOT_COUNT / 2.0))
             .addModels(createModel(SHARED_MODEL))
-            .addModels(createModel(REFUSED_MODEL))
+            .addModels(createModel(REFUSED_MODEL).setQuotaRate(20).setQuotaBurst(4))
+            .addAllGateways(WarmupQuota.GATEWAY_IDS.stream()
+                    .map(id -> GatewayMember.newBuilder().setId(id).build())
+                    .toList())
             .build());
 
     /** The workers' listeners close with the loop of {@code transport}. */
     WarmupPool(Transport transport, Listener listener) {
         this.listener = listener;
         scheduler = transport.getLoop();
+        quota = new WarmupQuota(scheduler, policy);
         List<Tensor> tensors =
                 List.of(Tensor.createBytes("output", Digests.getHex(DIGEST).getBytes(US_ASCII)));
         ByteBuffer encoded = ByteBuffer.allocate(TensorBatch.getEncodedSize(tensors));
@@ -115,7 +121,7 @@ final class WarmupPool implements Coordination {
     @Override
     public void acquireToken(ModelPolicy model, TokenCallback callback) {
         if (model.getName().equals(REFUSED_MODEL)) {
-            callback.onTokenDenied(SERVICE_NANOS);
+            quota.acquireToken(REFUSED_MODEL, callback);
         } else {
             callback.onTokenGranted();
         }

@@ -9,11 +9,17 @@ import com.dinvale.modelpool.transport.Security;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmupTest {
+    private static final RoutingOptions OPTIONS = RoutingOptions.createDefault("gateway");
+
+    private final AtomicInteger readyCount = new AtomicInteger();
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void getsResultsThroughTheRouterAndItsLinks(boolean tls, @TempDir Path directory) {
@@ -22,7 +28,15 @@ class WarmupTest {
                         NodeRole.GATEWAY, List.of("gateway.invalid"), Duration.ofDays(1), directory.resolve("gateway"));
         Security security = tls ? new Security(directory.resolve("gateway"), false) : Security.LOOPBACK;
         // About 2,500 of the requests are for models that serve.
-        assertThat(Warmup.runWarmup(security, RoutingOptions.createDefault("gateway"), Duration.ofMinutes(2), 1100))
+        assertThat(Warmup.runWarmup(security, OPTIONS, Duration.ofMinutes(2), 1100, readyCount::incrementAndGet))
                 .isGreaterThan(500);
+        assertThat(readyCount).hasValue(1);
+    }
+
+    @Test
+    void reportsReadinessOnceAtTheTimeLimitAndContinues() {
+        assertThat(Warmup.runWarmup(Security.LOOPBACK, OPTIONS, Duration.ofNanos(1), 100, readyCount::incrementAndGet))
+                .isGreaterThan(50);
+        assertThat(readyCount).hasValue(1);
     }
 }
