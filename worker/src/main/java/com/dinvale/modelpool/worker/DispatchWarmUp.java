@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
@@ -61,6 +62,8 @@ final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
             session.onMessage(GatewayMessage.parseFrom(message.build().toByteArray()), Unpooled.EMPTY_BUFFER);
             if (attemptId % 4 == 3) {
                 message.setCancel(Cancel.newBuilder().setAttemptId(attemptId));
+                session.onMessage(GatewayMessage.parseFrom(message.build().toByteArray()), null);
+                message.setProbe(Probe.newBuilder().setModel(NAME).setDigest(NAME));
                 session.onMessage(GatewayMessage.parseFrom(message.build().toByteArray()), null);
                 clock.advanceBy(10_000_000);
             }

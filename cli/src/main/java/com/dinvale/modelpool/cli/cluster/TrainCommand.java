@@ -116,6 +116,10 @@ public final class TrainCommand implements Callable<Integer> {
                                         .statusCode()
                                 == 200);
             }
+            // The classes that a worker needs when it loses the leader.
+            cluster.getProcesses().killNode("controller-0");
+            cluster.getProcesses().startNode("controller-0", false);
+            cluster.waitUntilReady("controller-0");
             // Without models, the worker has nothing to drain.
             cluster.getAdminClient()
                     .sendRequest("PUT", "/v1/pool?prune=true", "{\"models\": []}")

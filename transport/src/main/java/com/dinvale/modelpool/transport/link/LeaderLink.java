@@ -29,7 +29,15 @@ public final class LeaderLink implements AutoCloseable {
 
     private static final int WELCOME_TIMEOUT_TICKS = 4;
     private static final int SILENCE_TIMEOUT_TICKS = 7;
-    private static final long MIN_RETRY_NANOS = 20_000_000;
+    private static final long REDIRECT_DELAY_NANOS = 20_000_000;
+
+    /** The leader gives a worker up 100 ms after its link has closed, so the first dial is sooner. */
+    private static final long MAX_RECONNECT_DELAY_NANOS = 70_000_000;
+
+    /** If that dial fails, every node is looking for a new leader, so the dials are spread (journal/fault-stalls.md). */
+    private static final long MIN_RETRY_NANOS = 50_000_000;
+
+    private static final long MAX_RETRY_NANOS = 500_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
 
     /** The node's side of the link. */
@@ -58,7 +66,6 @@ public final class LeaderLink implements AutoCloseable {
     private final Scheduler.Timer ticker;
     private @Nullable Session session;
     private int controllerIndex;
-    private long retryNanos = MIN_RETRY_NANOS;
     private String lastRefusal = "";
     private boolean closed;
 
@@ -97,9 +104,8 @@ public final class LeaderLink implements AutoCloseable {
     private void dialController(@Nullable Address leader) {
         if (!closed) {
             controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
-            session = new Session();
-            LinkProtocol.createControl()
-                    .dial(transport, leader != null ? leader : controllers.get(controllerIndex), session);
+            session = new Session(leader != null ? leader : controllers.get(controllerIndex));
+            LinkProtocol.createControl().dial(transport, session.address, session);
         }
     }
 
@@ -115,10 +121,15 @@ public final class LeaderLink implements AutoCloseable {
     }
 
     private final class Session implements LinkListener<ControllerMessage, NodeMessage> {
+        private final Address address;
         private @Nullable Link<NodeMessage> link;
         private boolean welcomed;
         private boolean ended;
         private int silentTicks;
+
+        Session(Address address) {
+            this.address = address;
+        }
 
         @Override
         public void onOpened(Link<NodeMessage> opened) {
@@ -140,7 +151,6 @@ public final class LeaderLink implements AutoCloseable {
             switch (message.getBodyCase()) {
                 case WELCOME -> {
                     welcomed = true;
-                    retryNanos = MIN_RETRY_NANOS;
                     LOG.info(
                             "connected to leader {} in term {}",
                             message.getWelcome().getLeaderId(),
@@ -174,7 +184,7 @@ public final class LeaderLink implements AutoCloseable {
 
         @Override
         public void onClosed(String cause) {
-            endSession(null, cause);
+            endSession(welcomed ? address : null, cause);
         }
 
         void endSession(@Nullable Address leader, String cause) {
@@ -186,15 +196,20 @@ public final class LeaderLink implements AutoCloseable {
             if (link != null) {
                 link.close();
             }
-            long delayNanos = leader != null
-                    ? MIN_RETRY_NANOS
-                    : ThreadLocalRandom.current().nextLong(retryNanos / 2, retryNanos);
-            transport.getLoop().schedule(delayNanos, () -> dialController(leader));
-            retryNanos = Math.min(2 * retryNanos, 2 * HEARTBEAT_NANOS);
+            transport.getLoop().schedule(drawDelayNanos(leader != null), () -> dialController(leader));
             if (welcomed) {
                 LOG.warn("lost the leader: {}", cause);
                 listener.onLeaderLost();
             }
+        }
+
+        private long drawDelayNanos(boolean knowsLeader) {
+            if (welcomed) {
+                return ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY_NANOS);
+            }
+            return knowsLeader
+                    ? REDIRECT_DELAY_NANOS
+                    : ThreadLocalRandom.current().nextLong(MIN_RETRY_NANOS, MAX_RETRY_NANOS);
         }
     }
 }
