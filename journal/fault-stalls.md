@@ -67,3 +67,28 @@ The first ejection loads six classes, which takes the loop 8 to 13 ms once. That
 All of these changes were measured together, at c8259e7, one run each. `retry-storm` and `restart-storm` missed no receipt, with worst
 seconds of 55 and 88 ms. `month-end` at d9ff730 missed 0, 3 and 0 receipts with three seeds, and its worst second was still 76 to
 104 ms: the faults arrive while 300 loads saturate the workers' cores.
+
+## The loss of the leader
+
+In dense `policy-change` at ddc9a59, the kill of the leader made 137 and 185 receipts late. Every worker saw its link close at the same
+moment, and dialed after about 15, 45, 105, 225 and 465 ms, following redirects in between. That code is interpreted, and runs on the
+event loop at the priority of the critical models. On separate machines this costs each worker some milliseconds; here 400 share 22 cores.
+
+I first blamed class loading. A log showed only a few classes outside the ahead-of-time cache, and the second and third kill of one run
+still stalled. Now the first dial goes to the same controller within 70 ms, because a leader that is alive gives a worker up after 100 ms.
+Later ones are 50 to 500 ms apart. Spreading the first dial over 500 ms too was not built, because a reset link would then move replicas.
+The training run also restarts its controller, and the worker's warm-up answers probes.
+
+| Receipt p99 in the second of a kill, ms; one run each under the traffic of `policy-change` | Leader | Next leader | All controllers | Late |
+|---|---|---|---|---|
+| Before (logging class loads) | 147 | 87 | 101 | 20 |
+| After, all changes together | 75 | 76 | 75 | 0 |
+
+## What is left in a storm
+
+In two kills of 100 workers, the receipts above 60 ms were nearly all sent within 150 ms: 59 and 27 of the second's 3,000. About 22 are
+computing on those workers when they die, which is 0.75% by itself. The second's p99 is therefore a retried receipt, at 60 to 100 ms while 300
+processes exit on the same cores.
+
+A worker's start takes 860 ms of CPU time on an idle machine: 360 in the main thread, 240 in C1, 80 in C2 and 100 in the loop. Five times
+higher thresholds for C1 saved about 90 ms, and less inlining 60 ms. Both would slow the requests, so neither is used.

@@ -23,3 +23,25 @@ One run each.
 
 The time limit ends the warm-up on two CPUs, not the batch count, and C2 keeps compiling for some seconds. A longer limit
 was not measured; it delays every start and rolling restart.
+
+## The first overload
+
+At 6c6f393, dense `retry-storm` had a refusal p99 of 20 to 47 ms (goal 5), where two earlier runs had 5.6 and 4.4 ms. I suspected the
+changes to quota loans. But cut into seconds, a run at a837f8f had 52,000 refusals above 5 ms in the storm's first 1.4 s, and about 80 a
+second afterwards. The receipts' worst second was the same one. A log of compilations showed three causes:
+
+- On one CPU and a shared second one, the 3 s ended after 2,000 to 4,600 results, of about 29,000. Live traffic then compiled the
+  results' path, but nothing refused. So 70,000 refusals a second met C1's profiling code, and the compiler took the loop's CPU.
+- The warm-up's stand-in refused without a quota manager. The first loan loaded 29 classes and discarded compiled code.
+- For the first second, the aggregator did not report an overload, so every request at another gateway waited for its saturated loop.
+
+| Option | Why not, or why |
+|---|---|
+| A longer time limit | Delays every start and rolling restart |
+| The rest of the warm-up at nice 19 | Not built: a preempted thread would hold up the loop's safepoints |
+| The rest with a pause of four times each batch's duration (chosen) | Takes 57 to 60 s in the dense tier, where the cluster is starting meanwhile |
+| Two real quota managers in the warm-up (chosen) | They exchange serialized batches on one loop |
+| Four refusals per grant count as four windows of overload (chosen) | Three windows instead of ten. In the simulator's flood, 1.5% of the requests wait instead of 3.7%; no kind of traffic lost accuracy |
+
+The three were measured together, on the storm's first 6 s, one run each on the 32-core machine. In the first 2 s, refusals above 5 ms fell
+from about 49,000 to 1,700, and the receipts' worst second from 83 to 62 ms. The first run also logged compilations.
