@@ -27,7 +27,7 @@ was not measured; it delays every start and rolling restart.
 ## The first overload
 
 At 6c6f393, dense `retry-storm` had a refusal p99 of 20 to 47 ms (goal 5), where two earlier runs had 5.6 and 4.4 ms. I suspected the
-changes to quota loans. But cut into seconds, a run at a837f8f had 52,000 refusals above 5 ms in the storm's first 1.4 s, and about 80 a
+changes to quota loans. But cut into seconds, a run at a837f8f had 51,000 refusals above 5 ms in the storm's first 1.4 s, and about 80 a
 second afterwards. The receipts' worst second was the same one. A log of compilations showed three causes:
 
 - On one CPU and a shared second one, the 3 s ended after 2,000 to 4,600 results, of about 29,000. Live traffic then compiled the
@@ -44,4 +44,4 @@ second afterwards. The receipts' worst second was the same one. A log of compila
 | Four refusals per grant count as four windows of overload (chosen) | Three windows instead of ten. In the simulator's flood, 1.5% of the requests wait instead of 3.7%; no kind of traffic lost accuracy |
 
 The three were measured together, on the storm's first 6 s, one run each on the 32-core machine. In the first 2 s, refusals above 5 ms fell
-from about 49,000 to 1,700, and the receipts' worst second from 83 to 62 ms. The first run also logged compilations.
+from 55,500 to 1,650, and the receipts' worst second from 83 to 62 ms. The first run also logged compilations.
