@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.TransferScheme;
  * @param cacheEnabled false deletes a file as soon as no replica uses it
  * @param prioritiesEnabled false treats every model's fetches as equals
  * @param pacingEnabled whether fetches slow down when they raise the link's round-trip time
+ * @param leavesEnabled whether a worker with an exclusive slot asks to be a leaf of swarms
  */
 public record TransferSettings(
         StoreLocation store,
@@ -20,4 +21,5 @@ public record TransferSettings(
         long cacheBytes,
         boolean cacheEnabled,
         boolean prioritiesEnabled,
-        boolean pacingEnabled) {}
+        boolean pacingEnabled,
+        boolean leavesEnabled) {}

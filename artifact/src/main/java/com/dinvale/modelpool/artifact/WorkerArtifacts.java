@@ -84,6 +84,11 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         submitTask(() -> engine.prefetchArtifact(artifact));
     }
 
+    /** {@code protectedWorker} means that transfers compete with an exclusive slot for its CPU. */
+    public void setProtected(boolean protectedWorker) {
+        submitTask(() -> engine.setProtected(protectedWorker));
+    }
+
     /** A leader has welcomed the worker. */
     public void onLeaderSession() {
         submitTask(engine::onLeaderSession);

@@ -61,6 +61,39 @@ class PeerTransferTest {
         assertThat(fleet.sumCounters("received.bytes", "source", "store")).isBetween(1.0 * SIZE, 2.0 * SIZE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void protectedWorkersUploadNothingUnlessLeavesAreDisabled(boolean leavesEnabled) {
+        assertIntact(startFetches(TransferScheme.SWARM, 4, 0));
+        fleet.waitForHolders(artifact, 4);
+        fleet.stopStore();
+        TransferSettings settings = new TransferSettings(
+                fleet.location, 0, SIZE, TransferScheme.SWARM, Long.MAX_VALUE, true, true, true, leavesEnabled);
+        List<Worker> protectedWorkers = IntStream.range(0, 4)
+                .mapToObj(index -> fleet.addWorker("protected-" + index, settings, Security.LOOPBACK))
+                .toList();
+        protectedWorkers.forEach(Worker::setProtected);
+        // A new leader learns which workers are protected.
+        fleet.stopLeader();
+        fleet.startLeader();
+        fleet.waitForHolders(artifact, 4);
+
+        assertIntact(protectedWorkers.stream()
+                .map(worker -> worker.acquire(artifact, Priority.BULK))
+                .toList());
+        assertThat(protectedWorkers.stream().allMatch(worker -> worker.readCounter("sent.bytes") == 0))
+                .isEqualTo(leavesEnabled);
+    }
+
+    @Test
+    void swarmCompletesWhenAMemberBecomesProtectedAndAnotherStops() {
+        List<ArtifactLease> leases = startFetches(TransferScheme.SWARM, 8, SIZE);
+        TransferFleet.waitUntil(() -> fleet.workers.get(7).readCounter("received.bytes") > SIZE / 8.0);
+        fleet.workers.get(2).setProtected();
+        fleet.workers.get(7).stop();
+        assertIntact(leases.subList(0, 7));
+    }
+
     @Test
     void forwardsChunksBeforeTheFileIsComplete() {
         List<ArtifactLease> leases = startFetches(TransferScheme.CHAIN, 3, SIZE / 16);

@@ -88,7 +88,8 @@ public final class TransferBenchmark {
                     Long.MAX_VALUE,
                     true,
                     true,
-                    Boolean.parseBoolean(options.get("pacing")));
+                    Boolean.parseBoolean(options.get("pacing")),
+                    true);
             Worker worker = fleet.addWorker(
                     new NodeSettings(
                             "worker-" + index,

@@ -133,7 +133,7 @@ public final class TransferFleet implements AutoCloseable {
     }
 
     TransferSettings createSettings(TransferScheme scheme, long bytesPerSecond, long cacheBytes) {
-        return new TransferSettings(location, 0, bytesPerSecond, scheme, cacheBytes, true, true, true);
+        return new TransferSettings(location, 0, bytesPerSecond, scheme, cacheBytes, true, true, true, true);
     }
 
     Worker addWorker(TransferScheme scheme, long bytesPerSecond) {
@@ -209,6 +209,10 @@ public final class TransferFleet implements AutoCloseable {
 
         ArtifactLease acquire(ApprovedArtifact artifact, Priority priority) {
             return loop.callAndWait(() -> artifacts.acquire(artifact, priority));
+        }
+
+        void setProtected() {
+            runOnLoop(() -> artifacts.setProtected(true));
         }
 
         void prefetch(ApprovedArtifact artifact) {

@@ -98,6 +98,7 @@ public final class WorkerNode implements RunningNode {
                 settings.modelJavaOptions(),
                 findCacheDirectory());
         processes = new ModelProcesses(loop, command, isolation, settings.loadTimeout());
+        processes.setExclusiveSlotListener(artifacts::setProtected);
         spec = WorkerSpec.newBuilder()
                 .setLinkAddress(node.getAdvertisedAddress(links.getPort()).toString())
                 .setArtifactAddress(artifacts.getAdvertisedAddress().toString())

@@ -30,6 +30,9 @@ final class Fetch implements ChunkSource.Listener {
     private static final int STORE_OUTAGE_TICKS = 100;
 
     private static final int FAILURE_TICKS = 1200;
+    /** Half of what four peers allow. Fewer chunks in flight delay requests less: journal/swarm-leaves.md. */
+    private static final int LEAF_WINDOW_CHUNKS = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Fetch.class);
 
     private final Downloader downloader;
@@ -50,6 +53,7 @@ final class Fetch implements ChunkSource.Listener {
     /** Ticks until the fetch asks for sources again; 0 if it need not. */
     private int retryTicks;
 
+    private boolean leaf;
     private boolean storeFailed;
     private boolean storeProgressed;
     private boolean ended;
@@ -128,6 +132,7 @@ final class Fetch implements ChunkSource.Listener {
     private void useFallbackSource() {
         trackerWaitTicks = 0;
         if (sources.isEmpty() || stalledTicks >= REPLAN_TICKS) {
+            leaf = false;
             String spare = sparePeers.poll();
             replaceSources(spare == null ? List.of() : List.of(spare), spare == null);
         }
@@ -135,6 +140,7 @@ final class Fetch implements ChunkSource.Listener {
 
     void onTrackerReply(TrackerReply reply) {
         trackerWaitTicks = 0;
+        leaf = reply.getLeaf();
         sparePeers.clear();
         sparePeers.addAll(reply.getSparePeersList());
         // A reply may have crossed the report of a failure.
@@ -192,6 +198,9 @@ final class Fetch implements ChunkSource.Listener {
     /** Assigns chunks to a source that has room, taking the sources in turn. */
     @Nullable
     ChunkRequest planRequest() {
+        if (leaf && priority != Priority.CRITICAL && countAssignedChunks() >= LEAF_WINDOW_CHUNKS) {
+            return null;
+        }
         ChunkManifest known = manifest;
         for (int count = 0; known != null && count < sources.size(); count++) {
             Collections.rotate(sources, -1);
@@ -212,6 +221,12 @@ final class Fetch implements ChunkSource.Listener {
             }
         }
         return null;
+    }
+
+    private int countAssignedChunks() {
+        return sources.stream()
+                .mapToInt(source -> source.assignedChunks.cardinality())
+                .sum();
     }
 
     private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {

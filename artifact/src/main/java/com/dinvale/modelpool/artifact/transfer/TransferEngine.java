@@ -35,6 +35,8 @@ public final class TransferEngine {
     /** A leader has been told what the cache holds. */
     private boolean introduced;
 
+    private boolean protectedWorker;
+
     /** May be called from any thread. */
     public TransferEngine(
             NodeLoop loop,
@@ -103,10 +105,21 @@ public final class TransferEngine {
         releaseArtifact(digest, lease);
     }
 
+    public void setProtected(boolean next) {
+        if (settings.leavesEnabled() && next != protectedWorker) {
+            protectedWorker = next;
+            if (introduced) {
+                tracker.accept(
+                        TrackerRequest.newBuilder().setProtectedWorker(next).build());
+            }
+        }
+    }
+
     public void onLeaderSession() {
         introduced = true;
         tracker.accept(TrackerRequest.newBuilder()
                 .addAllCachedDigests(cache.listServableDigests())
+                .setProtectedWorker(protectedWorker)
                 .build());
         downloader.onLeaderSession();
     }

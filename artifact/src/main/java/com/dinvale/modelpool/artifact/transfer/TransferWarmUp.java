@@ -87,6 +87,7 @@ public final class TransferWarmUp {
                         ARTIFACT_BYTES,
                         true,
                         true,
+                        true,
                         true),
                 tracker,
                 () -> {},

@@ -56,6 +56,13 @@ public final class TransferOptions extends StoreOptions {
             description = "Do not slow down fetches that raise the round-trip time; for comparisons.")
     boolean pacingDisabled;
 
+    // Shortens a surge's scale-out by several seconds, and is off because the transfers then delay critical requests.
+    // Turn it on if the scale-out matters more than their tail: journal/swarm-leaves.md.
+    @Option(
+            names = "--no-transfer-leaves",
+            description = "Forward artifacts and fetch them at full speed even while a slot is exclusive.")
+    boolean leavesDisabled;
+
     public TransferSettings createSettings(long workerMemoryBytes) {
         return new TransferSettings(
                 createLocation(),
@@ -65,6 +72,7 @@ public final class TransferOptions extends StoreOptions {
                 cacheBytes != null ? cacheBytes : DEFAULT_CACHE_TO_MEMORY_RATIO * workerMemoryBytes,
                 !cacheDisabled,
                 !prioritiesDisabled,
-                !pacingDisabled);
+                !pacingDisabled,
+                !leavesDisabled);
     }
 }

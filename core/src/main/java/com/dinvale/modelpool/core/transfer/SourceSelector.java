@@ -14,6 +14,8 @@ final class SourceSelector {
     // branches.
     private static final int UPLOAD_COST = 512;
     private static final int OTHER_FETCH_COST = 32;
+    /** In a swarm, a protected worker counts as having this many more uploads. */
+    private static final int PROTECTED_UPLOADS = 3;
 
     private final TrackedFetch fetch;
     private final Holders holders;
@@ -105,9 +107,29 @@ final class SourceSelector {
     /** Returns the origin, or else any peer, with the fewest uploads, if it has fewer than {@code uploadLimit}. */
     @Nullable
     Peer selectIdlePeer(boolean originOnly, int uploadLimit) {
-        return (originOnly ? listOrigins().stream() : fetchers.stream())
-                .filter(peer -> peer.getUploadCount() < uploadLimit && !fetch.peers.contains(peer.address))
-                .min(Comparator.comparingInt(Peer::getUploadCount))
+        return (originOnly ? listOrigins().stream() : streamMembers())
+                .filter(peer -> computeUploadLoad(peer) < uploadLimit && !fetch.peers.contains(peer.address))
+                .min(Comparator.comparingInt(this::computeUploadLoad))
+                .orElse(null);
+    }
+
+    private int computeUploadLoad(Peer peer) {
+        return peer.getUploadCount() + (peer.isProtected() && !fetch.isCritical() ? PROTECTED_UPLOADS : 0);
+    }
+
+    /** Returns the fetching peers that are not leaves. */
+    private Stream<Peer> streamMembers() {
+        return fetchers.stream().filter(peer -> !Objects.requireNonNull(peer.fetches.get(fetch.digest)).leaf);
+    }
+
+    /** Returns the unprotected peer with the fewest uploads among those that serve fewer than {@code leafLimit} leaves. */
+    @Nullable
+    Peer selectLeafSource(int leafLimit) {
+        return Stream.concat(seeds.stream(), streamMembers())
+                .filter(peer -> !peer.isProtected()
+                        && peer.getLeafUploadCount() < leafLimit
+                        && !fetch.peers.contains(peer.address))
+                .min(Comparator.comparingInt(peer -> peer.getLeafUploadCount() + peer.getUploadCount()))
                 .orElse(null);
     }
 
@@ -120,6 +142,7 @@ final class SourceSelector {
         return other != null
                         && other.scheme == fetch.scheme
                         && !other.readsStore
+                        && !other.leaf
                         && !other.peers.contains(fetch.worker.address)
                         && !other.excludedPeers.contains(fetch.worker.address)
                 ? other

@@ -20,6 +20,8 @@ final class TrackedFetch {
     List<String> sparePeers = List.of();
     /** The fetch has a permit to read the store, or waits for one. */
     boolean readsStore;
+    /** The fetch is not given to others as a source. Changes only while {@code countedPeers} is empty. */
+    boolean leaf;
     /** Forwarding hops from a whole copy, when the fetch was last planned. */
     int depth;
 
@@ -29,5 +31,14 @@ final class TrackedFetch {
         digest = request.getDigest();
         scheme = request.getScheme();
         rank = TransferPriorities.getRank(request.getPriority());
+    }
+
+    boolean isCritical() {
+        return rank == 0;
+    }
+
+    /** A critical fetch takes the fastest sources, whatever that costs the exclusive slots. */
+    boolean prefersLeaf() {
+        return scheme == TransferScheme.SWARM && worker.isProtected() && !isCritical();
     }
 }

@@ -6,6 +6,7 @@ import java.util.*;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of which workers have or fetch each artifact. It gives every fetch its sources: peers where there are
@@ -18,6 +19,9 @@ public final class Tracker implements AutoCloseable {
     static final long MAX_PERMIT_WAIT_NANOS = 2_000_000_000;
 
     private static final int SWARM_DEGREE = 4;
+    /** Leaves at most double the uploads of a swarm's member. */
+    private static final int MAX_LEAF_UPLOADS = SWARM_DEGREE;
+
     private static final long SUSPICION_NANOS = 2_000_000_000;
     private static final long PERMIT_CHECK_NANOS = 100_000_000;
 
@@ -28,6 +32,9 @@ public final class Tracker implements AutoCloseable {
     private final Map<String, Peer> peersByAddress = new HashMap<>();
     private final Map<String, Holders> holdersByDigest = new HashMap<>();
     private final Map<String, Integer> uploadCounts = new HashMap<>();
+    /** The uploads to leaves, which {@code uploadCounts} does not include. */
+    private final Map<String, Integer> leafUploadCounts = new HashMap<>();
+
     private final Set<TrackedFetch> storeReaders = new LinkedHashSet<>();
     private final List<TrackedFetch> permitQueue = new ArrayList<>();
 
@@ -40,6 +47,7 @@ public final class Tracker implements AutoCloseable {
         private final BooleanSupplier responsive;
         private final Consumer<TrackerReply> sender;
         private long suspectedUntilNanos = scheduler.getNanos();
+        private boolean protectedWorker;
 
         private Peer(String id, String address, BooleanSupplier responsive, Consumer<TrackerReply> sender) {
             this.id = id;
@@ -50,6 +58,15 @@ public final class Tracker implements AutoCloseable {
 
         boolean isUsable(long nowNanos) {
             return nowNanos - suspectedUntilNanos >= 0 && responsive.getAsBoolean();
+        }
+
+        /** Returns whether transfers on this worker take CPU time from an exclusive slot. */
+        boolean isProtected() {
+            return protectedWorker;
+        }
+
+        int getLeafUploadCount() {
+            return leafUploadCounts.getOrDefault(address, 0);
         }
 
         int getUploadCount() {
@@ -105,6 +122,12 @@ public final class Tracker implements AutoCloseable {
             peer.cachedDigests.add(digest);
             getHolders(digest).complete.put(peer.id, peer);
         }
+        if (request.hasProtectedWorker()) {
+            peer.protectedWorker = request.getProtectedWorker();
+            peer.fetches.values().stream()
+                    .filter(fetch -> fetch.prefersLeaf() && !fetch.leaf && !fetch.readsStore)
+                    .forEach(this::convertToLeaf);
+        }
         request.getFetchesList().forEach(fetch -> onSourceRequest(peer, fetch));
         grantPermits();
     }
@@ -150,7 +173,8 @@ public final class Tracker implements AutoCloseable {
                 addSource(fetch, address);
             }
         } else {
-            planSources(fetch, repeated);
+            // A leaf that asks again although no peer failed has stalled, and becomes a member to reach an origin.
+            planSources(fetch, repeated, !repeated || (fetch.leaf && request.getFailedPeersCount() > 0));
         }
     }
 
@@ -164,7 +188,7 @@ public final class Tracker implements AutoCloseable {
     }
 
     private void releaseUploads(TrackedFetch fetch) {
-        fetch.countedPeers.forEach(this::releaseUpload);
+        fetch.countedPeers.forEach(address -> releaseUpload(fetch, address));
         fetch.countedPeers.clear();
     }
 
@@ -172,6 +196,7 @@ public final class Tracker implements AutoCloseable {
         releaseUploads(fetch);
         fetch.peers.clear();
         fetch.readsStore = false;
+        fetch.leaf = false;
         storeReaders.remove(fetch);
         permitQueue.remove(fetch);
     }
@@ -179,10 +204,10 @@ public final class Tracker implements AutoCloseable {
     private void addSource(TrackedFetch fetch, String address) {
         fetch.peers.add(address);
         fetch.countedPeers.add(address);
-        uploadCounts.merge(address, 1, Integer::sum);
+        getUploadCounts(fetch).merge(address, 1, Integer::sum);
     }
 
-    private void planSources(TrackedFetch fetch, boolean repeated) {
+    private void planSources(TrackedFetch fetch, boolean repeated, boolean mayBeLeaf) {
         List<String> previousPeers = List.copyOf(fetch.peers);
         boolean hadPermit = storeReaders.contains(fetch);
         clearSources(fetch);
@@ -193,9 +218,11 @@ public final class Tracker implements AutoCloseable {
                     .filter(other -> !other.worker.isUsable(scheduler.getNanos()))
                     .forEach(this::releaseUploads);
         }
-        SourceSelector selector = new SourceSelector(fetch, holders, scheduler.getNanos(), random);
+        SourceSelector selector = createSelector(fetch);
         if (fetch.scheme == TransferScheme.SWARM) {
-            planSwarmSources(fetch, selector, previousPeers, repeated);
+            if (!mayBeLeaf || !fetch.prefersLeaf() || !planLeafSources(fetch, selector, previousPeers)) {
+                planSwarmSources(fetch, selector, previousPeers, repeated);
+            }
         } else {
             Peer parent = selector.selectChainParent(repeated);
             fetch.readsStore = parent == null;
@@ -243,10 +270,7 @@ public final class Tracker implements AutoCloseable {
                 if (fetch.peers.contains(upstream)) {
                     continue;
                 }
-                other.peers.remove(upstream);
-                if (other.countedPeers.remove(upstream)) {
-                    releaseUpload(upstream);
-                }
+                removeSource(other, upstream);
                 addSource(fetch, upstream);
             }
             addSource(other, fetch.worker.address);
@@ -262,8 +286,78 @@ public final class Tracker implements AutoCloseable {
         }
     }
 
-    private void releaseUpload(String address) {
-        uploadCounts.computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
+    /**
+     * Gives a fetch without sources the usable {@code previousPeers} and enough unprotected peers, as a leaf. Returns false, and leaves
+     * it without sources, if too few peers have room.
+     */
+    private boolean planLeafSources(TrackedFetch fetch, SourceSelector selector, List<String> previousPeers) {
+        if (!selector.hasOrigin()) {
+            return false;
+        }
+        fetch.leaf = true;
+        selector.filterEligible(previousPeers).forEach(address -> addSource(fetch, address));
+        while (fetch.peers.size() < SWARM_DEGREE) {
+            Peer peer = selector.selectLeafSource(MAX_LEAF_UPLOADS);
+            if (peer == null) {
+                clearSources(fetch);
+                return false;
+            }
+            addSource(fetch, peer.address);
+        }
+        return true;
+    }
+
+    /** Takes a running fetch out of its swarm. The members that it served inherit its sources. */
+    private void convertToLeaf(TrackedFetch fetch) {
+        Holders holders = getHolders(fetch.digest);
+        List<String> upstreamPeers = new ArrayList<>(fetch.peers);
+        clearSources(fetch);
+        if (!planLeafSources(fetch, createSelector(fetch), List.of())) {
+            upstreamPeers.forEach(address -> addSource(fetch, address));
+            return;
+        }
+        sendSources(fetch);
+        for (TrackedFetch other : holders.fetches.values()) {
+            if (other.scheme == TransferScheme.SWARM && other.peers.contains(fetch.worker.address)) {
+                String replacement = selectReplacement(other, upstreamPeers);
+                if (replacement != null) {
+                    upstreamPeers.remove(replacement);
+                    removeSource(other, fetch.worker.address);
+                    addSource(other, replacement);
+                    sendSources(other);
+                }
+            }
+        }
+    }
+
+    private @Nullable String selectReplacement(TrackedFetch fetch, List<String> upstreamPeers) {
+        SourceSelector selector = createSelector(fetch);
+        for (String address : fetch.leaf ? List.<String>of() : selector.filterEligible(upstreamPeers)) {
+            if (!fetch.peers.contains(address)) {
+                return address;
+            }
+        }
+        Peer peer = selector.selectLeafSource(fetch.leaf ? MAX_LEAF_UPLOADS : Integer.MAX_VALUE);
+        return peer == null ? null : peer.address;
+    }
+
+    private SourceSelector createSelector(TrackedFetch fetch) {
+        return new SourceSelector(fetch, getHolders(fetch.digest), scheduler.getNanos(), random);
+    }
+
+    private void removeSource(TrackedFetch fetch, String address) {
+        fetch.peers.remove(address);
+        if (fetch.countedPeers.remove(address)) {
+            releaseUpload(fetch, address);
+        }
+    }
+
+    private Map<String, Integer> getUploadCounts(TrackedFetch fetch) {
+        return fetch.leaf ? leafUploadCounts : uploadCounts;
+    }
+
+    private void releaseUpload(TrackedFetch fetch, String address) {
+        getUploadCounts(fetch).computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
     }
 
     private boolean hasFreePermit() {
@@ -278,7 +372,7 @@ public final class Tracker implements AutoCloseable {
     private void grantPermits() {
         boolean free = !permitQueue.isEmpty() && hasFreePermit();
         for (TrackedFetch fetch : List.copyOf(permitQueue)) {
-            if (free || fetch.rank == 0 || scheduler.getNanos() - fetch.startNanos >= MAX_PERMIT_WAIT_NANOS) {
+            if (free || fetch.isCritical() || scheduler.getNanos() - fetch.startNanos >= MAX_PERMIT_WAIT_NANOS) {
                 permitQueue.remove(fetch);
                 storeReaders.add(fetch);
                 sendSources(fetch);
@@ -293,6 +387,7 @@ public final class Tracker implements AutoCloseable {
                 .addAllPeers(fetch.peers)
                 .setStorePermitted(storeReaders.contains(fetch))
                 .addAllSparePeers(fetch.sparePeers)
+                .setLeaf(fetch.leaf)
                 .build());
     }
 

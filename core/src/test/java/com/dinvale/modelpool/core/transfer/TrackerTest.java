@@ -41,6 +41,20 @@ class TrackerTest {
                 .forEach(index -> requestSources(addWorker("worker-" + index), createRequest(scheme)));
     }
 
+    private String protectWorker(String id) {
+        tracker.onRequest(
+                id, TrackerRequest.newBuilder().setProtectedWorker(true).build());
+        return id;
+    }
+
+    private List<String> startProtectedFetches(int fetchCount, SourceRequest.Builder request) {
+        List<String> ids = IntStream.range(0, fetchCount)
+                .mapToObj(index -> protectWorker(addWorker("protected-" + index)))
+                .toList();
+        ids.forEach(id -> requestSources(id, request));
+        return ids;
+    }
+
     private List<String> listUploaders() {
         return replies.values().stream()
                 .flatMap(reply -> reply.getPeersList().stream())
@@ -73,15 +87,85 @@ class TrackerTest {
                 .allMatch(id -> Collections.frequency(uploaders, id) <= 5 && reachesOrigin(id, new HashSet<>()));
     }
 
-    @Property(tries = 200, seed = "1")
-    void everyFetchReachesAnOriginAfterFailures(@ForAll long seed, @ForAll boolean swarm) {
-        TrackerTest test = new TrackerTest();
-        test.checkRepair(new Random(seed), swarm ? TransferScheme.SWARM : TransferScheme.CHAIN);
+    @Test
+    void protectedWorkersAreLeavesWithFourSourcesAndNoUploads() {
+        startFetches(TransferScheme.SWARM, 40, 100);
+        List<String> ids = startProtectedFetches(140, createRequest(TransferScheme.SWARM));
+        IntStream.range(0, 100)
+                .forEach(index -> requestSources(addWorker("late-" + index), createRequest(TransferScheme.SWARM)));
+
+        assertThat(ids)
+                .allMatch(id -> replies.get(id).getLeaf() && replies.get(id).getPeersCount() == 4);
+        List<String> uploaders = listUploaders();
+        assertThat(uploaders).doesNotContainAnyElementsOf(ids);
+        assertThat(replies.keySet())
+                .allMatch(id -> Collections.frequency(uploaders, id) <= 9 && reachesOrigin(id, new HashSet<>()));
     }
 
-    private void checkRepair(Random random, TransferScheme scheme) {
+    @Test
+    void protectedWorkersForwardOnceEveryOtherPeerServesFourLeaves() {
+        startFetches(TransferScheme.SWARM, 5, 0);
+        List<String> ids = startProtectedFetches(100, createRequest(TransferScheme.SWARM));
+        assertThat(ids.stream().filter(id -> replies.get(id).getLeaf())).hasSizeBetween(4, 5);
+        List<String> uploaders = listUploaders();
+        assertThat(uploaders).allMatch(id -> Collections.frequency(uploaders, id) <= 9);
+        assertThat(ids).allMatch(id -> reachesOrigin(id, new HashSet<>()));
+    }
+
+    @Test
+    void criticalFetchesAndChainsHaveNoLeaves() {
+        startFetches(TransferScheme.SWARM, 10, 0);
+        startProtectedFetches(3, createRequest(TransferScheme.SWARM).setPriority(Priority.CRITICAL));
+        requestSources(protectWorker(addWorker("chained")), createRequest(TransferScheme.CHAIN));
+        assertThat(replies.values()).hasSize(4).noneMatch(TrackerReply::getLeaf);
+    }
+
+    @Test
+    void protectedSeedsServeOnlyIfTheOthersAreBusy() {
+        IntStream.range(0, 20).forEach(index -> reportCached(protectWorker(addWorker("protected-" + index)), DIGEST));
+        startFetches(TransferScheme.SWARM, 20, 10);
+        assertThat(listUploaders()).noneMatch(id -> id.startsWith("protected"));
+    }
+
+    @Test
+    void memberThatBecomesProtectedHandsOverItsUploads() {
+        startFetches(TransferScheme.SWARM, 1, 100);
+        List<String> ids = IntStream.range(0, 20)
+                .mapToObj(index -> protectWorker("worker-" + 5 * index))
+                .toList();
+        assertThat(ids).allMatch(id -> replies.get(id).getLeaf());
+        assertThat(listUploaders()).doesNotContainAnyElementsOf(ids);
+        assertThat(replies.keySet()).allMatch(id -> reachesOrigin(id, new HashSet<>()));
+    }
+
+    @Test
+    void leafReplacesFailedSourcesAndBecomesAMemberWhenItStalls() {
+        startFetches(TransferScheme.SWARM, 10, 0);
+        String id =
+                startProtectedFetches(1, createRequest(TransferScheme.SWARM)).getFirst();
+        List<String> failed = replies.get(id).getPeersList().subList(0, 2);
+        silent.addAll(failed);
+        failed.forEach(
+                peer -> requestSources(id, createRequest(TransferScheme.SWARM).addFailedPeers(peer)));
+        assertThat(replies.get(id).getLeaf()).isTrue();
+        assertThat(replies.get(id).getPeersList()).hasSize(4).doesNotContainAnyElementsOf(failed);
+
+        requestSources(id, createRequest(TransferScheme.SWARM));
+        assertThat(replies.get(id).getLeaf()).isFalse();
+    }
+
+    @Property(tries = 400, seed = "1")
+    void everyFetchReachesAnOriginAfterFailures(@ForAll long seed, @ForAll boolean swarm, @ForAll boolean leaves) {
+        TrackerTest test = new TrackerTest();
+        test.checkRepair(new Random(seed), swarm ? TransferScheme.SWARM : TransferScheme.CHAIN, leaves);
+    }
+
+    private void checkRepair(Random random, TransferScheme scheme, boolean leaves) {
         startFetches(scheme, random.nextInt(3), 40);
         for (int round = 0; round < 4; round++) {
+            if (leaves) {
+                random.ints(5, 0, 40).forEach(index -> protectWorker("worker-" + index));
+            }
             for (int count = 0; count < 5; count++) {
                 String id = random.nextInt(8) == 0 ? "seed-" + random.nextInt(2) : "worker-" + random.nextInt(40);
                 silent.add(id);
