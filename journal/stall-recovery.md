@@ -15,3 +15,19 @@ of a minute to come down.
 
 `AdmissionTest.serviceTimeInflatedByAStallRecoversWithTheNextMeasurement` is this case. A gateway can still refuse a model for
 about a second after such a stall. Not tried: ignoring samples that overlap a pause of the worker.
+
+## A stall of the whole machine
+
+At 77d5cac, one dense `policy-change` run (seed 3) violated P1, P2, P3, P6 and P7, with 74.6% of the receipts in time. Only its summary
+was kept. The load generator itself was 19.5 s late at p99, though it has CPUs of its own and waits for no reply, and the virtual
+CPUs waited 102 s for their host in that run and the one before it. That points to the host, but the pool might also have stayed down after a shorter stall.
+
+To tell the two apart, real-time spinners took every CPU from a dense pool at 4314282, which left it about 5%:
+
+| Stall | Receipts are served in full again after | Replicas before and after |
+|---|---|---|
+| 2 s | About 1.5 s | 679, 790 |
+| 20 s | About 1 s | 791, 1,200 |
+
+That run had the same signature: 76.2% in time, a generator 10 s late, more memory, and P1, P2, P3 and P6 violated, P1 through replies later than
+5 s. So the pool does not stay down. The planner does take the backlog for a surge and fills the pool with replicas, which then stay until their room is needed.
