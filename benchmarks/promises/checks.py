@@ -18,8 +18,12 @@ QUOTA_CHANGE_SECONDS = 4.3
 CLIENT_DELAY_SECONDS = 0.1
 # Gateways decide from reports that are up to 1 s old, and need 1 s more to end an ejection early.
 EJECTION_OVERLAP_SECONDS = 3
+# docs/inference.md: the warm-up ends within a minute after readiness. The rest allows for closing its listeners.
+WARM_UP_SECONDS = 62
+# An aggregator detects a flood from 800 refusals a second.
+MIN_FLOOD_RATE = 1000
 # In these phases, a majority of the gateways is up and connected.
-AVAILABLE_PHASES = ("maintenance", "outage", "disks", "gateways", "restore", "recovered")
+AVAILABLE_PHASES = ("maintenance", "outage", "disks", "gateways", "restore", "recovered", "flood", "leader")
 OUTCOMES = {
     **dict.fromkeys(("QUOTA_EXCEEDED", "NO_CAPACITY", "MODEL_LOADING"), ("overload", 429)),
     **dict.fromkeys(("POLICY_STALE", "DRAINING"), ("overload", 503)),
@@ -107,10 +111,15 @@ def check_deadlines(history: History) -> Verdict:
     return f"{len(delays)} replies, at most {max(delay for delay, _ in delays):.3f} s after the deadline", late
 
 
+def compute_result_p99(requests: Iterable[Request]) -> float:
+    """A request without a result counts as infinitely slow."""
+    return compute_percentile((r.received - r.scheduled if r.status == 200 else float("inf") for r in requests), 0.99)
+
+
 def check_latency(history: History) -> Verdict:
-    """P2, over all offered requests: one without a result counts as infinitely slow."""
+    """P2, over all offered requests."""
     requests = select_requests(history, "surge", "critical")
-    p99 = compute_percentile((r.received - r.scheduled if r.status == 200 else float("inf") for r in requests), 0.99)
+    p99 = compute_result_p99(requests)
     return f"p99 {p99 * 1000:.0f} ms, {count_reasons(requests)}", [f"p99 is {p99:.3f} s"] if p99 > 0.18 else []
 
 
@@ -302,6 +311,54 @@ def check_quota_loans(history: History) -> Verdict:
     return str(count_reasons(requests)), violations if requests else ["no requests"]
 
 
+def check_flood(history: History) -> Verdict:
+    """P2 and P3 in a flood: its first second is refused at once, and the critical model keeps its deadline."""
+    start = next((phase.start for phase in history.phases if phase.kind == "flood"), 0)
+    refusals = [r for r in select_requests(history, "flood", "limited") if r.reason == "QUOTA_EXCEEDED"]
+    delays = [request.received - request.sent for request in refusals if request.sent < start + 1]
+    refusal_p99 = compute_percentile(delays, 0.99)
+    critical_p99 = compute_result_p99(select_requests(history, "flood", "critical"))
+    summary = (
+        f"{len(refusals)} refusals, {len(delays)} in the first second with p99 {refusal_p99 * 1000:.0f} ms; "
+        f"critical p99 {critical_p99 * 1000:.0f} ms"
+    )
+    passed = len(delays) >= MIN_FLOOD_RATE and refusal_p99 <= CLIENT_DELAY_SECONDS and critical_p99 <= 0.18
+    return summary, [] if passed else [summary]
+
+
+def check_leader_loss(history: History) -> Verdict:
+    """A reset link or a fault of the leader loses no worker, moves no reserve, and makes no critical request late."""
+    samples = history.placement_samples
+    requests = select_requests(history, "leader", "critical")
+    late = [request for request in requests if request.status != 200 or request.received - request.sent > 0.18]
+    violations = [f"needless placement: {sample}" for sample in samples if any(sample.values.values())]
+    violations += [f"late: {request}" for request in late]
+    summary = f"{len(samples)} faults, critical p99 {compute_result_p99(requests) * 1000:.0f} ms of {len(requests)}"
+    return summary, violations if samples else ["no samples"]
+
+
+def check_warm_up(history: History) -> Verdict:
+    """The warm-up listens only on loopback, closes its listeners in time, and never shows on the gateway's ports."""
+    violations = []
+    finished_count, longest_seconds = 0, 0.0
+    for sample in history.warm_up_samples:
+        faults = history.find_faults(sample.source, 0, sample.end)
+        ready_times = [fault.end for fault in faults if fault.kind in ("kill", "terminate", "empty-disk")]
+        ready_seconds = sample.start - max(ready_times, default=history.warm_up_samples[0].start)
+        is_paused = any(fault.kind == "pause" and fault.end > sample.start - 2 for fault in faults)
+        is_finished = ready_seconds > WARM_UP_SECONDS and not is_paused
+        finished_count += is_finished
+        values = sample.values
+        if values["loopback_listeners"]:
+            longest_seconds = max(longest_seconds, ready_seconds)
+        # A gateway has a REST, a gRPC and a link port.
+        is_exposed = values["other_listeners"] > 3 or values["metrics"] or values["model_status"] == 200
+        if is_exposed or (is_finished and values["loopback_listeners"]):
+            violations.append(f"{ready_seconds:.0f} s after readiness: {sample}")
+    summary = f"listeners until {longest_seconds:.0f} s after readiness; {finished_count} samples after the limit"
+    return summary, violations if finished_count else ["no samples"]
+
+
 def check_scenario(history: History) -> Verdict:
     return "every node recovers, every change is acknowledged, and stored data is complete", history.errors
 
@@ -325,6 +382,9 @@ ALL_CHECKS = GENERAL_CHECKS | {
     "quota loans": check_quota_loans,
     "readiness": check_readiness,
     "preference": check_preference,
+    "flood": check_flood,
+    "leader loss": check_leader_loss,
+    "warm-up": check_warm_up,
 }
 
 

@@ -49,6 +49,9 @@ class Cluster:
     def run_modelpool(self, *arguments: str | Path) -> str:
         return run_command(self.installation / "bin/modelpool", *arguments, "--dir", self.directory)
 
+    def run_in_namespace(self, node: str, *arguments: str) -> str:
+        return run_command("ip", "netns", "exec", self.nodes[node]["namespace"], *arguments)
+
     def list_nodes(self, role: str) -> list[str]:
         return [node for node, entry in self.nodes.items() if entry["role"] == role]
 
@@ -126,6 +129,12 @@ class Cluster:
         for child in run_command("pgrep", "-P", str(self.nodes[worker]["pid"])).split():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(int(child), signal_number)
+
+    def reset_leader_link(self, node: str) -> None:
+        """Aborts the node's TCP connections to the leader. Needs a kernel with CONFIG_INET_DIAG_DESTROY."""
+        host = self.nodes[self.leader]["http"].split(":")[0]
+        if not self.run_in_namespace(node, "ss", "-HtK", "state", "established", "dst", host):
+            raise RuntimeError(f"ss closed no connection from {node} to {self.leader}")
 
     def has_exited(self, node: str) -> bool:
         try:
@@ -213,14 +222,16 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(directory: Path, installation: Path, worker_count: int, gateway_count: int) -> Iterator[Cluster]:
+def start_cluster(
+    directory: Path, installation: Path, worker_count: int, gateway_count: int, *options: str
+) -> Iterator[Cluster]:
     """Starts an empty cluster in the new directory. Afterwards, stops it and saves its history there."""
     directory.mkdir(parents=True)
     launcher = installation / "bin/modelpool"
     history = History((installation / "COMMIT").read_text().strip())
     sizes = f"--workers {worker_count} --worker-slots 4 --gateways {gateway_count}".split()
     try:
-        run_command(launcher, "up", "--dir", directory, "--empty", "--namespaces", *sizes)
+        run_command(launcher, "up", "--dir", directory, "--empty", "--namespaces", *sizes, *options)
         yield Cluster(directory, installation, history)
     finally:
         history.save(directory / "history.pickle")

@@ -81,6 +81,8 @@ class History:
     worker_samples: list[Sample] = field(default_factory=list)
     gateway_samples: list[Sample] = field(default_factory=list)
     replica_samples: list[Sample] = field(default_factory=list)
+    warm_up_samples: list[Sample] = field(default_factory=list)
+    placement_samples: list[Sample] = field(default_factory=list)  # Counts of events after each fault of the leader.
     load_averages: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 

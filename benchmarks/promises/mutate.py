@@ -80,6 +80,23 @@ def prefer_unready_gateway(history: History) -> None:
         sample.values.update(ready=503, preferred=200)
 
 
+def delay_refusals(history: History) -> None:
+    for request in checks.select_requests(history, "flood", "limited")[::20]:
+        request.received += 0.2
+
+
+def lose_live_worker(history: History) -> None:
+    history.placement_samples[0].values["lost"] += 1
+
+
+def delay_reply_without_leader(history: History) -> None:
+    checks.select_requests(history, "leader", "critical")[0].received += 0.2
+
+
+def leak_listener(history: History) -> None:
+    history.warm_up_samples[-1].values["loopback_listeners"] += 1
+
+
 MUTATIONS: list[tuple[Callable[[History], None], checks.Check]] = [
     (corrupt_output, checks.check_replies),
     (drop_reply, checks.check_replies),
@@ -96,6 +113,10 @@ MUTATIONS: list[tuple[Callable[[History], None], checks.Check]] = [
     (lose_readiness, checks.check_readiness),
     (eject_all_gateways, checks.check_preference),
     (prefer_unready_gateway, checks.check_preference),
+    (delay_refusals, checks.check_flood),
+    (lose_live_worker, checks.check_leader_loss),
+    (delay_reply_without_leader, checks.check_leader_loss),
+    (leak_listener, checks.check_warm_up),
 ]
 
 

@@ -83,8 +83,23 @@ def sample_gateway(cluster: Cluster, gateway: str) -> None:
     cluster.history.gateway_samples.append(Sample(gateway, start, time.monotonic(), values))
 
 
+def sample_warm_up(cluster: Cluster, gateway: str) -> None:
+    """Records the gateway's listeners, and whether its ports show a model of the warm-up."""
+    start = time.monotonic()
+    lines = cluster.run_in_namespace(gateway, "ss", "-Hltn").splitlines()
+    loopback_count = sum("127.0.0.1" in line.split()[3] for line in lines)
+    values = {
+        "loopback_listeners": loopback_count,
+        "other_listeners": len(lines) - loopback_count,
+        "metrics": cluster.call_http(gateway, "/metrics")[1].count("warm-up"),
+        "model_status": cluster.call_http(gateway, "/v2/models/warm-up-critical")[0],
+    }
+    cluster.history.warm_up_samples.append(Sample(gateway, start, time.monotonic(), values))
+
+
 def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
     markers = itertools.count(2)
+    gateway_cycle = itertools.cycle(cluster.list_nodes("gateway"))
 
     def increment_marker() -> None:
         marker = next(markers)
@@ -94,13 +109,14 @@ def start_observers(cluster: Cluster, stop: Event) -> list[threading.Thread]:
         while not stop.is_set():
             try:
                 action()
-            except (OSError, RuntimeError, ValueError, KeyError) as error:
+            except (OSError, RuntimeError, ValueError, KeyError, subprocess.CalledProcessError) as error:
                 cluster.history.errors.append(repr(error))
             time.sleep(0.5)
 
     actions: list[Callable[[], object]] = [
         increment_marker,
         partial(sample_replicas, cluster),
+        lambda: sample_warm_up(cluster, next(gateway_cycle)),
         lambda: cluster.history.load_averages.append(os.getloadavg()[0]),
         *(partial(cluster.read_pool, controller) for controller in cluster.list_nodes("controller")),
         *(partial(sample_worker, cluster, worker) for worker in cluster.list_nodes("worker")),
@@ -131,6 +147,6 @@ def record_run(cluster: Cluster, seed: int, http2_fraction: float, run_scenario:
         cluster.history.errors.append(repr(error))
     finally:
         stop.set()
-        cluster.history.requests = receiver.recv()
+        cluster.history.requests += receiver.recv()
     for observer in observers:
         observer.join()

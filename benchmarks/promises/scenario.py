@@ -1,5 +1,6 @@
 """The faults and pool changes of a run."""
 
+import asyncio
 import contextlib
 import random
 import signal
@@ -11,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
 
 from cluster import Cluster, Pool
-from history import Interval
+from history import Interval, Sample
+from workload import generate_flood
 
 
 class Scenario:
@@ -192,6 +194,35 @@ class Scenario:
             for future in futures:
                 future.result()
 
+    def run_flood(self) -> None:
+        """Offers at least 100 times the quota of one model, because the surge is too small to count as an overload."""
+        gateways = {gateway: self.cluster.nodes[gateway] for gateway in self.gateways}
+        with self.record_phase("flood"):
+            self.cluster.history.requests += asyncio.run(generate_flood(gateways, 6))
+
+    @contextlib.contextmanager
+    def record_placement(self, description: str) -> Iterator[None]:
+        """Counts the workers that the leader loses and the reserved replicas that it loads during the with block."""
+        start = time.monotonic()
+        cursor = self.cluster.read_json("/v1/events?limit=0")["cursor"]
+        yield
+        events = self.cluster.read_json(f"/v1/events?limit=10000&after={cursor}")["events"]
+        causes = [(event["kind"], event.get("cause")) for event in events]
+        values = {"lost": causes.count(("worker", "lost")), "loads": causes.count(("load", "reserve"))}
+        self.cluster.history.placement_samples.append(Sample(description, start, time.monotonic(), values))
+
+    def run_leader_faults(self) -> None:
+        """Resets each worker's link to the leader three times, and then gives the leader each kind of fault."""
+        with self.record_phase("leader"):
+            with self.record_placement("reset"):
+                for worker in self.workers[:10] * 3:
+                    self.cluster.reset_leader_link(worker)
+                    time.sleep(0.2)
+            for kind in ("kill", "pause", "isolate", "terminate"):
+                with self.record_placement(kind):
+                    self.hold_fault(kind, [self.cluster.leader], 7)
+                    time.sleep(4)
+
     def run_phases(self, random_seconds: float) -> None:
         for controller in self.controllers:
             self.cluster.copy_disk(controller)
@@ -209,3 +240,5 @@ class Scenario:
         time.sleep(7)
         with self.record_phase("recovered"):
             time.sleep(6)
+        self.run_flood()
+        self.run_leader_faults()

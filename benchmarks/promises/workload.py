@@ -14,6 +14,7 @@ from http2 import Http2Client
 
 CLIENT_TIMEOUT_SECONDS = 30
 SURGE_FACTOR = 12
+FLOOD_RATE = 2000
 
 
 @dataclass(frozen=True)
@@ -85,6 +86,25 @@ async def record_request(request: Request, exchange: Awaitable[None]) -> None:
     except (OSError, EOFError) as error:
         request.body = repr(error)
     request.received = time.monotonic()
+
+
+async def generate_flood(gateways: dict[str, dict[str, Any]], seconds: float) -> list[Request]:
+    """Sends FLOOD_RATE requests a second for the model "limited", in a closed loop of 8 connections per gateway."""
+    requests: list[Request] = []
+    start = time.monotonic()
+
+    async def send_requests(gateway: str) -> None:
+        connections: list[Connection] = []
+        while (now := time.monotonic()) < start + seconds:
+            request = Request("limited", gateway, f"flood-{len(requests)}", now, now)
+            requests.append(request)
+            await record_request(request, exchange_request(request, gateways[gateway]["http"], connections))
+            await asyncio.sleep(start + len(requests) / FLOOD_RATE - time.monotonic())
+        for _, writer in connections:
+            writer.close()
+
+    await asyncio.gather(*(send_requests(gateway) for gateway in gateways for _ in range(8)))
+    return requests
 
 
 async def generate_load(
