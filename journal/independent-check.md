@@ -9,11 +9,12 @@ sudo apt-get install python3-h2
 sudo benchmarks/promises/run.py /tmp/check --seed 21 --gateways 6   # about 7 minutes
 benchmarks/promises/mutate.py /tmp/check                            # tests the checks on that history
 sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
+sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 minutes
 ```
 
-On 6c6f393, every check passed in all three runs (24 to 26), and in a rolling upgrade from 54bf53e. Two of the runs repeat the
-seeds and sizes that had failed the check of quota loans (findings 12 and 13) and P7 (finding 14). No gateway was ejected in them, so
-they do not exercise the fix of finding 14. Two minor defects of prefetching, found by reading, are open (findings 17 and 19).
+On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
+(finding 20, open). No gateway has been ejected since run 23, so the runs do not exercise the fix of finding 14. Three minor defects of
+transfers, found by reading, are open (findings 17, 19 and 21).
 
 ## Promises and their checks
 
@@ -32,6 +33,9 @@ they do not exercise the fix of finding 14. Two minor defects of prefetching, fo
 | Readiness | A gateway without a fault is ready in the surge and in the phases of P7, and answers `/v2/health/preferred` with 200 or 503. |
 | Preference | At most a quarter of the gateways, or one of three, are ejected for 3 s together. One that stays unready is not preferred. |
 | Quota loans | From a gateway's fault until 2 s after it, no other gateway answers `QUOTA_EXCEEDED` for two models at about 20% of their quotas. |
+| Flood | At 2,000 requests/s over a quota of 5 or 20, the first second's refusals have a p99 below 100 ms, and the critical model keeps P2. |
+| Loss of the leader | After 30 link resets, and a kill, pause, isolation and SIGTERM of the leader: no worker is lost, no reserved replica is loaded, and no critical request is late. |
+| Warm-up | A gateway's extra listeners are on loopback, and are closed 62 s after it is ready. Its own ports show no model or metric of the warm-up. |
 | Forced restore | It refuses a backup with a digest that was revoked since. With `--keep-models`, it yields the newest models and keys. |
 | Recovery | Every node becomes ready again from its `command`, and every change is acknowledged in the end. |
 
@@ -50,18 +54,19 @@ one model has 48 replicas, more than the 32 that a gateway always uses. The phas
 6. The leader restarted with an old and an empty disk, alone and together with all others, and while only it and a paused follower hold the newest changes.
 7. 60 s of random faults on a gateway, a controller and a worker at once, with rollouts, revocations and quota changes.
 8. A backup, the revocation of a digest and a key, the loss of every controller's disk, and a forced restore.
+9. The flood, and then the faults of the leader (from run 27).
 
-`mutate.py` adds fifteen violations to a history, one at a time. All were detected on run 24's.
+`mutate.py` adds nineteen violations to a history, one at a time. All were detected on run 27's.
 
 Not covered: gRPC and the Java client under faults, TLS, real artifact sizes, `burn` mode, CPU isolation, a gateway that is short of
-CPU time, prefetching, and the limit on a resumed gateway's backlog. P6 is
+CPU time, prefetching, floods and leader losses at the scale of the dense tier, and the limit on a resumed gateway's backlog. P6 is
 judged from the leader's status and says nothing about reserved slot time, except through P2. A request without a reply is
 excused during SIGTERM too, so draining is not checked. Excerpts are checked through each worker's revision and P5, and
 subsets only through the replies.
 
 ## Runs
 
-The 32-core machine was shared with other work, and all runs but 16 to 23 had a raised scheduling weight. Every run is listed.
+The 32-core machine was shared with other work, and runs 1 to 15 and 24 to 26 had a raised scheduling weight. Every run is listed.
 
 | Run | Commit | Seed | Gateways, workers | Requests | Node faults | Changes | Revocations | P2 p99 | Longest P4 lag | Verdict |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -91,6 +96,10 @@ The 32-core machine was shared with other work, and all runs but 16 to 23 had a 
 | 24 | 6c6f393 | 23 | 3, 10 | 99,464 | 79 | 451 | 13 | 40 ms | 0.52 s | All hold |
 | 25 | 6c6f393 | 24 | 6, 10 | 117,821 | 85 | 533 | 12 | 42 ms | 0.71 s | All hold |
 | 26 | 6c6f393 | 31 | 8, 56 | 118,540 | 134 | 575 | 16 | 39 ms | 0.85 s | All hold |
+| 27 | 555bf92 | 40 | 3, 10 | 129,075 | 86 | 542 | 13 | 36 ms | 0.52 s | All hold |
+| 28 | 3cd8fd3 | 41 | 4, 10 | 134,330 | 85 | 585 | 13 | 37 ms | 0.53 s | Failover fails: 2 refusals (finding 20) |
+| 29 | 3cd8fd3 | 42 | 3, 10 | 129,304 | 80 | 547 | 15 | 37 ms | 0.48 s | All hold |
+| 30 | 3cd8fd3 | 43 | 5, 10 | 135,979 | 83 | 589 | 14 | 38 ms | 0.60 s | All hold |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -109,16 +118,27 @@ They ran four at a time, and all passed the check of quota loans.
 Runs 24 and 25 ran together, at a load average of up to 28 and a steal time of 0.7% (7.5% in the worst 5 s). Run 26 ran beside the
 upgrade, at up to 16 and 0.3% (1.7%). No reply was more than 22 ms past its deadline. The checks of readiness and preference came with run 24.
 
+Runs 27 to 30 ran one at a time on 10 CPUs. The flood's first second had a refusal p99 of 6 to 15 ms, and the warm-up's listeners were
+open for up to 53 s after readiness.
+
+`leaves.py` spreads 128 MiB from 6 to 16 workers at 20 MB/s, four of them leaves. It passed its one run, on 4314282. The leaves were
+ready after 7.8 s and uploaded nothing. With four peers paused and one killed, they took 15.6 s and uploaded 1 MiB; with the leader killed
+and two peers paused, 7.9 s and nothing.
+
+Under TLS, 90 resets of a worker's link to the leader lost no worker, on a837f8f or on 4314282 (three idle clusters each, alternating). The median
+reconnection fell from 81 to 55 ms. The longest took 103 and 100 ms, so neither version has a margin below the leader's timeout of 100 ms.
+`modelpool train` succeeded on 555bf92.
+
 Besides these, the interface was tried with one-off scripts on default and odd-sized clusters: every command in the
 runbook, round trips, `If-Match`, the three flags, about 40 bad pools, files and options, restarts of each role without
 its `data_dir`, a loss of all controllers' disks, and `up` and `down` on running and paused clusters. `demo` was not run.
 
-## The upgrade from 54bf53e
+## Upgrades
 
 `upgrade.py` creates a cluster (3 gateways, 10 workers) with the old installation, stores keys, tokens, artifacts, revocations
 and a backup, and replaces one node at a time under load. It makes 12 revocations and quota changes meanwhile, four of them
 while the workers reach only gateways. Then it compares the stored data, and restores the old backup as an ordinary change and
-by force onto empty disks.
+by force onto empty disks. The old commit is 54bf53e in the first four runs, and a837f8f in the last two.
 
 | New commit | Seed | Order after the store and the controllers | Requests | Longest P4 lag | Verdict |
 |---|---|---|---|---|---|
@@ -126,8 +146,10 @@ by force onto empty disks.
 | 6296c58 | 12 | Gateways, workers | 52,812 | 6.1 s, the whole partition | P4 fails (finding 11) |
 | 8661dc6 | 14 | Workers, gateways | 50,412 | 0.55 s | All hold |
 | 6c6f393 | 32 | Workers, gateways | 50,596 | 0.54 s | All hold |
+| 4314282 | 44 | Reversed: gateways, workers, controllers, store | 49,173 | 0.53 s | All hold |
+| 3cd8fd3 | 45 | Workers, gateways | 49,843 | 0.55 s | All hold |
 
-In all four, P1, P3, P5 and P6 held, and every critical request to a running gateway got a result. The first run also reported two
+In all six, P1, P3, P5 and P6 held, and every critical request to a running gateway got a result. The first run also reported two
 errors of the check itself. It took the counter that its own restore had lowered for a stale read, and it expected the
 revocation of a digest that it had approved again. The check now compares a revocation that stays.
 
@@ -154,6 +176,8 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 17 | `Fetch.raisePriority` changes only the worker's own order. A critical load that joins a running prefetch keeps the priority `bulk` at the tracker and its current peers, so it can wait 2 s for a store permit, and behind other uploads. | Open; not reproduced |
 | 18 | A running prefetch counts as in use in the cache and cannot be cancelled. With a nearly full `--cache-size`, a pinned load can fail until it ends, which takes up to 120 s if it stalls. It never evicts a replica's file. | Reproduced and fixed after the runs: such a load cancels the prefetches (`ArtifactCacheTest`) |
 | 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
+| 20 | A gateway was isolated for 1.96 s, too briefly for its worker links to close. 9 and 22 ms after the partition healed, it refused two critical requests with 429 (`NO_CAPACITY`, "all busy"); results resumed after 52 ms. `GatewayCoordinator.isImpaired` ends with the first message from a peer, probably while the workers' replies still wait for TCP's retransmission. Only closed links keep a gateway impaired for 1 s more. | Open. That code is unchanged since a837f8f |
+| 21 | A new leader registers a running leaf as an ordinary member and sends it no reply. The fetch keeps its window of four chunks, but can be given to others as a source. | Open; not reproduced |
 
 ## Review of changes to the other checkers
 
@@ -199,3 +223,10 @@ From f9d8cd8 to 6c6f393, no test or checker became less strict. The tests were r
 
 Reading `StartPermits` and `PrefetchPlanner` gave findings 15 to 19. Reading `PagePrefaulter`, `SlowGatewayDetector`, `PreferenceProbe` and
 `LeaderTerm.runWrite` gave none.
+
+From a837f8f to 3cd8fd3, no test or checker became less strict. The tests were read, not run, for this review. `TrackerTest`'s property
+has twice the tries and a new parameter for leaves; the other changes add tests or adapt signatures.
+
+Reading `Tracker` gave finding 21. Reading `LeaderLink`, `OverloadDetector`, `TrainCommand` and the warm-up gave none. The warm-up has its own loop,
+policy and quota managers; a timer reports readiness, and a shutdown does not wait for it. A worker that dials a silent leader again
+now finds the new one up to 0.5 s later, which the comment on `Planner.DISCOVERY_NANOS` does not count.
