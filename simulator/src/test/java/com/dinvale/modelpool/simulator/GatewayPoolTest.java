@@ -130,6 +130,21 @@ class GatewayPoolTest {
     }
 
     @Test
+    void gatewayStaysImpairedJustAfterAnIsolation() {
+        startPool(3);
+        GatewayNode gateway = world.gateways.getFirst();
+        GatewayCoordinator coordinator = Objects.requireNonNull(gateway.getCoordinator());
+        world.controllers.forEach(Node::killProcess);
+        world.gateways.forEach(peer -> world.network.changeBlock(peer, gateway, 1));
+        world.time.advanceBy(1500 * MILLISECOND);
+        world.gateways.forEach(peer -> world.network.changeBlock(peer, gateway, -1));
+        world.time.advanceBy(700 * MILLISECOND);
+        assertThat(coordinator.isImpaired()).isTrue();
+        world.time.advanceBy(2 * SECOND);
+        assertThat(coordinator.isImpaired()).isFalse();
+    }
+
+    @Test
     void changesWaitForForcedRemovalWhenTooFewGatewaysAreLeft() {
         startPool(4);
         world.gateways.subList(0, 3).forEach(Node::killProcess);

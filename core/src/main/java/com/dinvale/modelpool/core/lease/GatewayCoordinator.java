@@ -20,6 +20,9 @@ public final class GatewayCoordinator {
     /** Longer than the interval of the leader's renewals. */
     private static final long ISOLATION_NANOS = 500_000_000;
 
+    /** After an isolation, the links to the workers may wait this long for TCP to retransmit. */
+    private static final long RECOVERY_NANOS = 1_000_000_000;
+
     private static final long PEER_RETENTION_NANOS = 10_000_000_000L;
     private static final long POLICY_REQUEST_INTERVAL_NANOS = 250_000_000;
     private static final long DIRECTORY_REQUEST_INTERVAL_NANOS = 500_000_000;
@@ -53,6 +56,7 @@ public final class GatewayCoordinator {
     private long sequence;
     private int tickCount;
     private long lastHeardNanos;
+    private long recoveryEndNanos;
     private int relayRequestCount;
     private long nextPolicyRequestNanos;
     private long nextDirectoryRequestNanos;
@@ -85,10 +89,22 @@ public final class GatewayCoordinator {
         return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
     }
 
-    /** Whether this gateway hears neither the leader nor a peer, or has just resumed from a pause of a second or more. */
+    /**
+     * Whether this gateway hears neither the leader nor a peer, or did not a moment ago, or has just resumed from a pause
+     * of a second or more.
+     */
     public boolean isImpaired() {
         long nowNanos = clock.getNanos();
-        return nowNanos - lastHeardNanos > ISOLATION_NANOS || quotas.isReadingBacklog(nowNanos);
+        return nowNanos - lastHeardNanos > ISOLATION_NANOS
+                || nowNanos < recoveryEndNanos
+                || quotas.isReadingBacklog(nowNanos);
+    }
+
+    private void recordContact(long nowNanos) {
+        if (lastHeardNanos != 0 && nowNanos - lastHeardNanos > ISOLATION_NANOS) {
+            recoveryEndNanos = nowNanos + RECOVERY_NANOS;
+        }
+        lastHeardNanos = nowNanos;
     }
 
     /** Returns how many policies came from another gateway instead of the leader. */
@@ -122,7 +138,7 @@ public final class GatewayCoordinator {
     }
 
     public void onLeaderMessage(ControllerMessage message) {
-        lastHeardNanos = quotas.expireShares();
+        recordContact(quotas.expireShares());
         switch (message.getBodyCase()) {
             case POLICY_UPDATE -> applyPolicy(message.getPolicyUpdate());
             case WORKER_DIRECTORY -> applyDirectory(message.getWorkerDirectory());
@@ -151,7 +167,7 @@ public final class GatewayCoordinator {
             return;
         }
         long nowNanos = quotas.expireShares();
-        lastHeardNanos = nowNanos;
+        recordContact(nowNanos);
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
         boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();
