@@ -44,3 +44,13 @@ In simulation, 64 gateways that start within 0.5 s all serve at 2.1 s (`GatewayP
 
 - With every controller down, the only gateway cannot restart, and one of two must restart within its peer's lease. Without durable state at the gateway, it cannot tell whether its earlier incarnation alone confirmed a revocation.
 - A gateway that was removed (30 s of silence) is no longer dialed, so it cannot rejoin until a controller is back.
+
+## A restart during a forced removal
+
+Seed 69923 violated P5 at 4314282. The simulator ends its faults by starting every node, and so started a gateway that was declared stopped
+but still listed, which the documented procedure forbids. That gateway got the policy and a lease, but had not reported to the new
+leader. The leader removed it and fenced the removal without waiting for it.
+
+The simulator could have kept the gateway stopped, but a service manager would make the same mistake. So a gateway now holds no lease while its
+own policy declares it stopped; the leader clears that when it hears from the gateway. The procedure is still needed for a gateway that restarts
+into a majority which has not applied the declaration.

@@ -27,6 +27,7 @@ Seeds with a violation, of 2,000: `skipped_lease_wait` 664, `early_share_raise` 
 | A paused aggregator gained tokens from expired loans (P3) | 1 in 200,000, after three runs of that size without it | `quota-aggregation.md` |
 | The planner cancelled a pinned load that had already reported ready (P6) | 1 in 200,000 | Fixed in the planner |
 | With partial loans, light traffic was refused while its share was recalled over a 40 ms round trip (P6) | 3 in 3,000 | `quota-partial-loans.md` |
+| A gateway that restarted during its forced removal held a lease below the fenced revision (P5) | 1 in 100,000, at 4314282; that seed fails at a837f8f too | `approval-lease.md` |
 
 At d6bbde1, 100,000 seeds had no violation: 580 simulated hours, 1.9 million faults and 153 million requests.
 

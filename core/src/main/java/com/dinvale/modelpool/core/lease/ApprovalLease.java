@@ -48,8 +48,10 @@ final class ApprovalLease {
     void onPolicy(Policy policy, long nowNanos) {
         revision = policy.getRevision();
         members = policy.getGatewaysList();
+        // Fences do not wait for a gateway that is declared stopped, so it must be registered again before it serves.
         registered = members.stream()
                 .anyMatch(member -> member.getId().equals(self.getId())
+                        && !member.getDeclaredStopped()
                         && member.getLinkAddress().equals(self.getLinkAddress()));
         if (pendingGrant != null) {
             onGrant(pendingGrant);

@@ -28,7 +28,7 @@ public final class Planner {
     private static final long STANDBY_PERIOD_NANOS = 250_000_000;
     private static final long SETTLE_NANOS = 400_000_000;
 
-    /** A worker notices a silent leader within 2 s, and may then lose 1 s by dialling it again. */
+    /** A worker notices a silent leader within 2 s, and may then lose 1 s by dialling it again and 0.5 s in backoff. */
     private static final long DISCOVERY_NANOS = 3_500_000_000L;
 
     private static final long MAX_DISCOVERY_NANOS = 15_000_000_000L;
