@@ -90,6 +90,37 @@ A profile of four such workers in a smaller run showed the loader threads on the
 9%, and the kernel's network threads up to 12%. The product cannot bind either. What it could do is to transfer more slowly on workers
 with an exclusive slot, at the expense of the scale-out, which has 9 s of slack; that was not built.
 
+## Full tier with swarm leaves
+
+Commit 4314282, the first layout and commands on other VMs; [swarm-leaves.md](swarm-leaves.md) has the change and its comparison on 40
+workers. The partitions were scheduled during the warm-up and came on time: they reached the hosts between 17 and 22 s, and were lifted
+between 63 and 67 s. Clock error was at most 16, 10 and 114 ms. The links were not measured again.
+
+| | Goal | `month-end` | `month-end-standby` | `reload-storm` |
+|---|---|---|---|---|
+| P1 to P6 | Hold | Held | Held | Held |
+| Receipt p50 / p99 | 60 ms at p99 | 37.3 / 50.7 ms | 36.5 / 51.1 ms | 36.5 / 46.8 ms |
+| Worst second | 180 ms | 112 ms | 75 ms | 61 ms |
+| Receipts late or lost | 0.1% | 1 of 478,903 | 0 of 239,585 | 0 of 358,769 |
+| Invoice goodput after scale-out | 90% of the bound | 4,959/s (94%) from 60 to 65 s; 5,396/s later | 4,922/s (93%) from 20 to 62 s | 5,499/s |
+| Time to the first second at 90% | 54 s | 42 s | 0 s | 26 s |
+| Receipt reserve whole again | | 7.8 s | Never seen short | 5.5 s |
+| Small models in time | | 99.19% | 100% | 99.31% |
+| Pinned replicas from empty disks | | 38 s | 52 s | 63 s |
+| Cores that the hypervisors withheld, mean / peak | | 23 / 99 | 10 / 21 | 16 / 62 |
+
+- **The tail during the transfers is mostly gone.** `month-end` had a p99 of 44 ms before the surge, 57 ms in the next 15 s, 53 ms in the 15 s
+  after those and 50 ms from second 65 on. Over its first 80 s, without the quiet extension, it was 51.0 ms. The last run at this size had 54, 76 and
+  60 ms, so about 10 of the 18 ms gained were there before any transfer, and belong to the hosts or to other commits. The tier was not run with
+  `--no-transfer-leaves`.
+- The 320 fetches of the surge took 14 to 46 s (median 25, p90 32). The scale-out took 4 s longer than in the last run, as the comparison predicted.
+- `month-end`'s worst seconds were 141 and 142, with no fault or load under way. The withheld CPU time did not rise then; the cause was not found.
+- **Small models lose requests while the invoices load.** In `month-end`, 1,941 were refused with `NO_CAPACITY`, all from second 16 to 38, which is up to
+  10% of a second's. The first full run lost 0.023% and the second's figure was not recorded, so this may be a regression. It was not analysed.
+  With 40 workers there were no such refusals, with leaves or without.
+- In `month-end-standby`, one gateway's receipts had a p99 of 60 ms, and five had 44 to 45 ms.
+- `reload-storm` no longer stalls the gateways: the three seconds after the kills had a p99 of 58, 61 and 50 ms.
+
 ## 10x tier: 4,000 workers, 602 models, 105,000 requests/s
 
 `month-end` with `wait`, size scale 1/256 and 40 gateways; partitions became pauses. **It runs, but misses its goals and violates promises.**
@@ -154,9 +185,50 @@ Four gateways rarely include a bad host, and 40 usually do. So at commit 6296c58
 | From the leader's kill to planning | 4.1 s | | 4.2 s |
 | Replica changes in the 15 s after the kill | 12 | | 599 |
 
-- **The size of the pool costs 8 ms at p99, and one starved gateway costs more.** Over all requests, the goal of 10 ms is missed. A slow gateway stays ready, so clients keep sending it a fortieth of the receipts, which is more than the 1% that P2 allows. [slow-gateway.md](slow-gateway.md) has the remedy, which has not run at this size.
+- **The size of the pool costs 8 ms at p99, and one starved gateway costs more.** Over all requests, the goal of 10 ms is missed. A slow gateway stays ready, so clients keep sending it a fortieth of the receipts, which is more than the 1% that P2 allows. [slow-gateway.md](slow-gateway.md) has the remedy, and the next section its run at this size.
 - **ZGC stays off.** I expected it to close most of the gap. It gained 1.7 ms, which one run cannot tell from noise, for 8% more CPU and 240 MiB.
 - The ZGC run had bursts of 500 to 700 replica changes in 5 s under steady load, before and after the failover. The starved gateway's late reports are a guess at the cause; it was not analysed.
+
+### With the slow-gateway detector
+
+Commit 4314282, on other hosts of the same sizes, except that the controllers had six cores. One run each, in this order. The ten pools shared the
+store's and the controllers' hosts, and began within 11 s of one another.
+
+| | 4,000 workers, gRPC | 4,000 workers, Java client | Ten pools of 400, gRPC |
+|---|---|---|---|
+| Violated | None | None | **P2, P3, P6** in one pool; none in nine |
+| Receipt p50 / p99, first 80 s | 37.5 / **88.3 ms** | 41.6 / **81.8 ms** | 36.8 / 128 ms together; 49 to 55 ms in eight, 94 and 248 ms in two |
+| The same p99 before the surge | 55.0 ms | 69.5 ms | |
+| The same without the slowest gateway | 65.4 ms; 60.3 ms without three | The client's choice is not recorded | 62.6 ms together |
+| Receipts in time, first 80 s | 99.88% | 99.94% | 99.62% |
+| Worst second | 186 ms | Over 1% lost in seconds 15 and 18 | |
+| Cores withheld from the slowest gateway | 2.2 | 1.6 (the same host) | 3.1 (another host) |
+| It was ejected | **Never** | From 20 to 50 s | From 23 to 107 s |
+| A generator's thread waits for a CPU | 19% | 34% | |
+| Invoice goodput, 28 to 62 s | 52,077/s | 52,123/s | 5,162 to 5,232/s each |
+| Gateway CPU per request | 204 µs (1.20x) | **226 µs** (1.32x) | 171 µs (161 to 181) |
+| Leader, mean / peak cores | 0.79 / 1.81 | 0.71 / **2.14** | Peak 0.84 to 1.49 |
+| Longest planning round; after the failover | 91; 93 ms | 70; 61 ms | |
+| First policy: acknowledged / on every worker | 1.1 / 4.7 s | 1.3 / 3.7 s | 0.4 to 1.6 / 1.1 to 3.0 s |
+| Quota change: the same | 0.5 / **5.1 s** | 0.4 / 1.4 s | Up to 0.2 / 0.8 s |
+| From the leader's kill: elected / planning | 0.6 / 3.3 s | 0.4 / 3.8 s | Planning after 1.8 to 3.7 s |
+| Replica changes in the 15 s after the kill | 0 | **8** | 0 in nine, **266** in one |
+| Most copies of an artifact read from the store | 5.7 | 1.8 | |
+
+- **The goal of 10 ms is still not shown.** Against all ten pools together it is met, with or without the slowest gateways, but that compares two
+  draws of bad hosts. Against the median pool's 51 ms, the large pool is 37 ms worse, and 14 ms without one gateway. The pool with 94 ms had a
+  workers' host that lost 2.1 cores.
+- **I expected the detector to eject the slow gateway, and in the first run it never did.** That gateway's receipts had a median of 67 ms and a p99 of
+  256 ms. An ejection needs an event loop that lags by 8 ms, and in the second run it only just did. My guess is that most of the delay is in the
+  tunnel and the kernel on the other starved CPUs, which the loop's timer does not see; the lag was not recorded. Timing the round trips to the workers
+  would see it. No healthy gateway was ejected in any run.
+- **The Java client's run does not isolate the remedy's gain.** Its p99 was about 70 ms from 25 to 45 s, during the ejection, and 76 to 91 ms from 50 to
+  80 s. But the client needed 1.7 times the generators' CPU time, and its p99 was 14 ms higher already before the surge. The ten pools were not run with
+  it, so its 1.32x of gateway CPU compares two kinds of client.
+- **The quota change's 5.1 s is an upper bound.** A status requested 0.8 s after the change and received at 2.2 s showed 752 workers without it, and the
+  next was received at 5.1 s. The sampler backs off when statuses are slow. P4, which counts from the acknowledgement, held.
+- The replica changes after the kill, and the 5.7 copies from the store, were not analysed. The 266 changes were in the pool with the starved gateway,
+  which also had as many before the kill, like the ZGC run above.
 
 ## What would break at 40,000 workers
 
