@@ -13,7 +13,8 @@ sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 mi
 ```
 
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
-(finding 20, open). No gateway has been ejected since run 23, so the runs do not exercise the fix of finding 14. Three minor defects of
+(finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
+No gateway has been ejected since run 23, so the runs do not exercise the fix of finding 14. Three minor defects of
 transfers, found by reading, are open (findings 17, 19 and 21).
 
 ## Promises and their checks
@@ -100,6 +101,8 @@ The 32-core machine was shared with other work, and runs 1 to 15 and 24 to 26 ha
 | 28 | 3cd8fd3 | 41 | 4, 10 | 134,330 | 85 | 585 | 13 | 37 ms | 0.53 s | Failover fails: 2 refusals (finding 20) |
 | 29 | 3cd8fd3 | 42 | 3, 10 | 129,304 | 80 | 547 | 15 | 37 ms | 0.48 s | All hold |
 | 30 | 3cd8fd3 | 43 | 5, 10 | 135,979 | 83 | 589 | 14 | 38 ms | 0.60 s | All hold |
+| 31 | 439d0c4 | 41 | 4, 10 | 132,415 | 85 | 576 | 14 | 39 ms | 0.55 s | All hold |
+| 32 | 439d0c4 | 44 | 3, 10 | 127,451 | 84 | 562 | 16 | 35 ms | 0.57 s | All hold |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -118,7 +121,7 @@ They ran four at a time, and all passed the check of quota loans.
 Runs 24 and 25 ran together, at a load average of up to 28 and a steal time of 0.7% (7.5% in the worst 5 s). Run 26 ran beside the
 upgrade, at up to 16 and 0.3% (1.7%). No reply was more than 22 ms past its deadline. The checks of readiness and preference came with run 24.
 
-Runs 27 to 30 ran one at a time on 10 CPUs. The flood's first second had a refusal p99 of 6 to 15 ms, and the warm-up's listeners were
+Runs 27 to 32 ran one at a time on 10 CPUs. The flood's first second had a refusal p99 of 6 to 15 ms, and the warm-up's listeners were
 open for up to 53 s after readiness.
 
 `leaves.py` spreads 128 MiB from 6 to 16 workers at 20 MB/s, four of them leaves. It passed its one run, on 4314282. The leaves were
@@ -176,7 +179,7 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 17 | `Fetch.raisePriority` changes only the worker's own order. A critical load that joins a running prefetch keeps the priority `bulk` at the tracker and its current peers, so it can wait 2 s for a store permit, and behind other uploads. | Open; not reproduced |
 | 18 | A running prefetch counts as in use in the cache and cannot be cancelled. With a nearly full `--cache-size`, a pinned load can fail until it ends, which takes up to 120 s if it stalls. It never evicts a replica's file. | Reproduced and fixed after the runs: such a load cancels the prefetches (`ArtifactCacheTest`) |
 | 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
-| 20 | A gateway was isolated for 1.96 s, too briefly for its worker links to close. 9 and 22 ms after the partition healed, it refused two critical requests with 429 (`NO_CAPACITY`, "all busy"); results resumed after 52 ms. `GatewayCoordinator.isImpaired` ends with the first message from a peer, probably while the workers' replies still wait for TCP's retransmission. Only closed links keep a gateway impaired for 1 s more. | Open. That code is unchanged since a837f8f |
+| 20 | A gateway was isolated for 1.96 s, too briefly for its worker links to close. 9 and 22 ms after the partition healed, it refused two critical requests with 429 (`NO_CAPACITY`, "all busy"); results resumed after 52 ms. `GatewayCoordinator.isImpaired` ends with the first message from a peer, probably while the workers' replies still wait for TCP's retransmission. Only closed links keep a gateway impaired for 1 s more. | Fixed in fafbe8f; its test in `GatewayPoolTest` fails without the fix. Run 31 repeated the isolation of 1.96 s without a refusal, but its first critical request came 59 ms after the partition healed, so it may have missed the interval. Run 32 had no isolation that short |
 | 21 | A new leader registers a running leaf as an ordinary member and sends it no reply. The fetch keeps its window of four chunks, but can be given to others as a source. | Open; not reproduced |
 
 ## Review of changes to the other checkers
@@ -230,3 +233,10 @@ has twice the tries and a new parameter for leaves; the other changes add tests 
 Reading `Tracker` gave finding 21. Reading `LeaderLink`, `OverloadDetector`, `TrainCommand` and the warm-up gave none. The warm-up has its own loop,
 policy and quota managers; a timer reports readiness, and a shutdown does not wait for it. A worker that dials a silent leader again
 now finds the new one up to 0.5 s later, which the comment on `Planner.DISCOVERY_NANOS` does not count.
+
+From 3cd8fd3 to 439d0c4, no test or checker became less strict. Two tests are new; both pass, and both fail without their fixes.
+
+A one-off simulator script restarted gateways during their forced removal, which the procedure forbids, with and without 439d0c4: 140 cases with
+1 to 5 gateways. Registration never deadlocked: every gateway had a lease 20 s after all nodes were back. But a gateway that is declared stopped, and
+that served after 1.2 s before, now waits in two cases. While a change of the gateways is unfenced, it waits 4.2 s, or longer if no blocking set is up.
+While every controller is down, it does not serve even within a majority, which P7's assumptions at 439d0c4 do not mention. The other gateways keep their leases.
