@@ -44,3 +44,15 @@ autogrouping schedules as one group, and the machine was also compiling. With a 
 group, a gateway had almost no weight against any other process on its CPU. Now only workers share a session, and the
 report shows how long gateways waited for a CPU. Dense runs beside other work stayed unreliable all the same: one commit
 gave a p99 of 156 ms there, and a slightly older one 43 ms on the idle machine.
+
+## Against 6c6f393 and d13316c
+
+Dense `month-end`, alternating on an idle 32-core machine whose memory had been touched. The two series ran on different machines.
+
+| Seeds 1, 2, 3 | `baseline` | 6c6f393 | `baseline` | d13316c |
+|---|---|---|---|---|
+| Receipt p99, ms | 58.0, 59.5, 57.2 | 35.6, 35.1, 36.1 | 109; failed to start; not run | 36.3, 36.3, 36.4 |
+| Worst second, ms | Over 1% late | 58, 53, 67 | Over 1% late | 84, 81, 109 |
+| In time, % | 99.82, 99.80, 99.83 | 100 | 99.80 | 100 |
+| Invoices/s, 28 to 62 s | 0 | 5,238, 5,245, 5,242 | 49 | 5,238, 5,231, 5,239 |
+| Copies read from the store | 296 to 300 | 0 | 240 | 0 |

@@ -92,3 +92,16 @@ processes exit on the same cores.
 
 A worker's start takes 860 ms of CPU time on an idle machine: 360 in the main thread, 240 in C1, 80 in C2 and 100 in the loop. Five times
 higher thresholds for C1 saved about 90 ms, and less inlining 60 ms. Both would slow the requests, so neither is used.
+
+## Against 0.2.0
+
+a837f8f against 77d5cac, alternating on an idle 32-core machine, seeds 1 to 3. The last run of 77d5cac collapsed (`stall-recovery.md`).
+
+| | a837f8f | 77d5cac |
+|---|---|---|
+| `policy-change`: worst second, ms | 148, 156, 115 | 66, 63, over 1% late |
+| The same, seed 3 three more times, with 3cd8fd3 for 77d5cac | Over 1% late (9 cores stolen), 121, 145 | 83 (5 cores stolen), 67, 65 |
+| `retry-storm`: refusal p99, ms (`gateway-warm-up.md`) | 26.8, 7.2, 5.5 | 1.4, 2.7, 3.1 |
+| `retry-storm`: worst second, ms | 51, 53, 57 | 51, 78, over 1% late |
+
+The last row is no gain, and may be a loss: the 78 ms came without stolen time, and that run's timeline was not kept.

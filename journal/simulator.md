@@ -29,7 +29,7 @@ Seeds with a violation, of 2,000: `skipped_lease_wait` 664, `early_share_raise` 
 | With partial loans, light traffic was refused while its share was recalled over a 40 ms round trip (P6) | 3 in 3,000 | `quota-partial-loans.md` |
 | A gateway that restarted during its forced removal held a lease below the fenced revision (P5) | 1 in 100,000, at 4314282; that seed fails at a837f8f too | `approval-lease.md` |
 
-At d6bbde1, 100,000 seeds had no violation: 580 simulated hours, 1.9 million faults and 153 million requests.
+At 439d0c4, 300,000 seeds had no violation: 1,740 simulated hours, 5.6 million faults and 460 million requests.
 
 The third shows that a clean run of 200,000 seeds is evidence, not proof. Its first scripted test also passed on the broken code, because the leader suspended the paused gateway and so emptied its bucket; the test now stops the controllers.
 

@@ -89,3 +89,6 @@ At 6c6f393, on an idle eight-core VM: 686,930 requests, and all seven promises h
 | 1,792 | 168, 32, 146 | 420, 14, 140 | 44, 19, 114 | 71, 19, 104 |
 
 The oldest gateway went from 418 MiB at an age of 2 minutes to 422 at 22. The oldest controller had 198 MiB after 19 minutes.
+
+At 4314282, seed 5 on eight cores of the 32-core machine held all seven promises too, over 686,148 requests, with 99.74% of the receipts in
+time and the same flat figures.

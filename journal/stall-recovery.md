@@ -31,3 +31,8 @@ To tell the two apart, real-time spinners took every CPU from a dense pool at 43
 
 That run had the same signature: 76.2% in time, a generator 10 s late, more memory, and P1, P2, P3 and P6 violated, P1 through replies later than
 5 s. So the pool does not stay down. The planner does take the backlog for a surge and fills the pool with replicas, which then stay until their room is needed.
+
+Seed 3 then ran once at 4314282 and three times at 3cd8fd3, and held every promise each time. **The cause of the collapse is not established.** One of
+those runs lost 4.8 cores to the hypervisor, against 0.6 in the collapse, and only missed its p99, so stolen time alone does not explain it. Nor does
+the experiment explain all of the memory: the nodes' PSS, extrapolated from 16 workers, rose by 27 GiB in the collapse and by 6 GiB here. A stall of the
+disk or of memory, which is not counted as stolen time, would fit the late generator. Keep the output directory of the next such run.
