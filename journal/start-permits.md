@@ -86,3 +86,8 @@ clear, and the second run alone is a fair comparison for the rest.
 
 The storm's worst second is that of the kill, before any restart, and has not improved. The likely cause is that a killed worker's sockets close only after its address space
 is gone, so that its receipts wait for a hedge while 300 processes exit. That was not traced.
+
+## A moved installation
+
+A copy of a trained installation loaded no model once the original had been deleted. The JVM accepted the relocated ahead-of-time cache, but gave its
+classes no code source, from which a worker builds a model's class path. The cache's name now includes a checksum of the installation's path.
