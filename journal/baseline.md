@@ -56,3 +56,6 @@ Dense `month-end`, alternating on an idle 32-core machine whose memory had been 
 | In time, % | 99.82, 99.80, 99.83 | 100 | 99.80 | 100 |
 | Invoices/s, 28 to 62 s | 0 | 5,238, 5,245, 5,242 | 49 | 5,238, 5,231, 5,239 |
 | Copies read from the store | 296 to 300 | 0 | 240 | 0 |
+
+The worst second of d13316c may be a regression; it was not compared with 0.2.0 on one machine. In one more run at 439d0c4, cut off at 25 s and with 1.7
+cores stolen, it was 89 ms in second 17. That is before the faults, while 300 model processes start.
