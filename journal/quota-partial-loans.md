@@ -124,3 +124,21 @@ ten mean intervals of the rate that the level implies. Points beyond one central
 The other 21 experiments are unchanged at 30 ms, and all 24 at 0.3, 3 and 100 ms (seeds 1 to 3). The first version also applied
 above 30 ms, where requests cannot wait: on and off went from 7.1 to 9.8 points at 100 ms, and bursts from 28.8 to 32.4 at 40 ms.
 Large pools are left out as a precaution: a gap of 7 ms in real traffic would change a loan there, and it gained no accuracy.
+
+## Short stalls while loans change
+
+`CoordinationTest` failed once on a busy machine: a model at 15% of its burst was refused after its aggregator paused. I first suspected the
+preceding test, which had paused the same gateway for 4 s. In virtual time that changed nothing, but random stalls of 30 ms did reproduce it. Each
+of three defects made the lenders give up their whole shares. Seeds with a refusal, of 1,800 (requests every 2, 4 and 8 ms):
+
+| Change, cumulative | Stalls up to 60 ms | Up to 150 ms |
+|---|---|---|
+| None | 28 | 117 |
+| A lender waits a second tick for the receipt of a reduction. After a stall the first tick came at once, and its new offer discarded the 40 tokens in that receipt | 0 | 81 |
+| A shortage does not raise the pressure while a lender has yet to answer; the bucket of 110 in 150 looked a quarter short | 0 | 15 |
+| Nor does the utilization, which took a silent lender's share for demand. A repeated request no longer ends the wait for a receipt | 0 | 1 |
+| Instead of any waiting, the aggregator ignores a reduction from an earlier round (chosen) | 0 | 0 |
+
+Waiting by time instead of ticks still lost tokens when both gateways stalled (4 seeds at 150 ms). Ignoring the reduction needs no timer, and removed the
+lender's deferred answer. With stalls of up to 250 ms one seed remains; near 400 ms a lender counts as failed. `QuotaStallTest` fails in all six cases
+without the change. Accuracy (seeds 1 to 3) moved by at most 0.02 points at 0.3 and 3 ms, and by at most 0.09 in either direction at 30 and 100 ms.

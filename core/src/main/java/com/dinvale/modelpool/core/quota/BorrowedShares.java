@@ -75,15 +75,19 @@ final class BorrowedShares {
         }
     }
 
-    /** A reduction is left unconfirmed while the rest of the bucket cannot cover {@code escrowCount} granted tokens. */
+    /**
+     * A reduction is left unconfirmed while the rest of the bucket cannot cover {@code escrowCount} granted tokens. So is
+     * one from an earlier round: the lender's next answer replaces it, and would discard the tokens in its receipt.
+     */
     void onOffer(PeerSession lender, ShareTransfer offer, int escrowCount, long nowNanos) {
-        if (offer.getRound() == request.getRound()) {
+        boolean current = offer.getRound() == request.getRound();
+        if (current) {
             answeredLenders.add(lender);
         }
         int addedUnits = offer.getUnits() - getUnits(lender);
         double addedShare = computeShare(lender, addedUnits);
         boolean coversEscrow = escrowCount == 0 || model.getBurst() * (model.getShare() + addedShare) >= escrowCount;
-        if (addedUnits < 0 && !coversEscrow) {
+        if (addedUnits < 0 && !(coversEscrow && current)) {
             return;
         }
         double returnedTokens = addedShare < 0 ? -addedShare * getTokensPerShare(nowNanos) : 0;

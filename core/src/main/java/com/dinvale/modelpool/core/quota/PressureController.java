@@ -64,6 +64,14 @@ final class PressureController {
         return loans.getRequest().getPressure();
     }
 
+    /**
+     * Whether a lender has yet to answer the request for spare capacity. The bucket then understates what is spare, so
+     * only an empty bucket changes the pressure.
+     */
+    boolean isAwaitingLenders(long nowNanos) {
+        return getPressure() == QUOTA_PRESSURE_MEDIUM && !loans.isAnswered(nowNanos);
+    }
+
     /** Whether the peers have been asked for all that they can lend. */
     boolean isRaised() {
         return isRaised(getPressure());
@@ -137,6 +145,10 @@ final class PressureController {
         demand.setPolicy(model.getPolicy());
         if (bucket.getDeficit(nowNanos) <= bucket.getCapacity() / 2) {
             halfFullNanos = nowNanos;
+        }
+        if (isAwaitingLenders(nowNanos)) {
+            loans.sendRequests(nowNanos);
+            return;
         }
         QuotaPressure pressure = selectPressure(nowNanos);
         int requestedUnits = loans.getRequest().getMaxUnits();

@@ -251,7 +251,7 @@ final class ShareAggregate {
     private void recordDecisions(@Nullable PeerSession peer, int grantedCount, int refusedCount, long nowNanos) {
         overload.recordDecisions(
                 peer == null ? manager.getGatewayId() : peer.gatewayId, grantedCount, refusedCount, nowNanos);
-        if (pressure.isShort(nowNanos)) {
+        if (pressure.isShort(nowNanos) && !pressure.isAwaitingLenders(nowNanos)) {
             collectShares(false, nowNanos);
         }
     }

@@ -27,7 +27,6 @@ final class ShareLoan {
     private int offeredUnits;
     private long offerId;
     private boolean confirmed;
-    private boolean answerDeferred;
 
     ShareLoan(
             QuotaManager manager, ModelQuota model, TokenBucket bucket, PeerSession aggregator, ShareRequest request) {
@@ -49,11 +48,7 @@ final class ShareLoan {
     void onRequest(ShareRequest newRequest, long nowNanos) {
         boolean firstAnswer = offerId == 0 || newRequest.getRound() != request.getRound();
         request = newRequest;
-        // A new offer would discard the tokens in the receipt for a reduction, so it waits for that or the next tick.
-        answerDeferred = firstAnswer && offeredUnits < lentUnits;
-        if (!answerDeferred) {
-            offerUnits(computeUnits(nowNanos), firstAnswer, nowNanos);
-        }
+        offerUnits(computeUnits(nowNanos), firstAnswer, nowNanos);
     }
 
     void onReceipt(ShareReceipt receipt, long nowNanos) {
@@ -63,9 +58,6 @@ final class ShareLoan {
             confirmed = true;
             model.updateShare(nowNanos);
             bucket.addTokens(Math.min(receipt.getTokens(), getShareCapacity() * returnedUnits / WHOLE_UNITS), nowNanos);
-            if (answerDeferred && !receipt.getClosed()) {
-                offerUnits(computeUnits(nowNanos), true, nowNanos);
-            }
         }
     }
 
@@ -75,9 +67,7 @@ final class ShareLoan {
             return;
         }
         int units = computeUnits(nowNanos);
-        if (answerDeferred
-                || Math.abs(units - offeredUnits) >= MIN_CHANGE_UNITS
-                || (units != offeredUnits && units % WHOLE_UNITS == 0)) {
+        if (Math.abs(units - offeredUnits) >= MIN_CHANGE_UNITS || (units != offeredUnits && units % WHOLE_UNITS == 0)) {
             offerUnits(units, false, nowNanos);
         } else if (!confirmed) {
             repeatOffer();
@@ -93,7 +83,6 @@ final class ShareLoan {
             offerId = manager.createId();
         }
         offeredUnits = units;
-        answerDeferred = false;
         confirmed = firstAnswer && units >= lentUnits;
         double tokens = 0;
         if (units > lentUnits) {
