@@ -91,3 +91,17 @@ is gone, so that its receipts wait for a hedge while 300 processes exit. That wa
 
 A copy of a trained installation loaded no model once the original had been deleted. The JVM accepted the relocated ahead-of-time cache, but gave its
 classes no code source, from which a worker builds a model's class path. The cache's name now includes a checksum of the installation's path.
+
+## The second in which the fetches end
+
+On a host that is slow to supply new memory, dense `month-end` had its worst second just before the faults: 68 to 98 ms, where a quiet host has 48 to 68 ms. I expected
+the process starts again. A scheduler trace showed the transfer threads instead, on 7 to 10 of the 22 cores, with 40% of their samples in the kernel's clearing of new pages. They ran
+at nice 0 like the compilers, so a compiler waited behind them while it held a lock, and its loop waited too.
+
+| One trace of 4.5 s each | Loops blocked by their compiler for over 20 ms | Seconds in all | Worst second without a trace, seeds 1 and 2 |
+|---|---|---|---|
+| Compilers at nice 0 | 86 | 2.8 | 94, 129 ms |
+| **At nice -10** | 44 | 1.6 | 84, 86 ms |
+
+The rest remains because even threads at -10 waited up to 147 ms for a CPU, which was not traced further. The host's stolen time varied between these runs, so the last column is only
+indicative. Workers with one CPU per slot are unchanged: their compilers share the shared slots with nobody else's transfers.

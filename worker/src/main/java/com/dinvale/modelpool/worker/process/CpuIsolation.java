@@ -79,7 +79,7 @@ public final class CpuIsolation {
     /** Makes the calling thread a loader, which fetches or hashes artifacts. */
     public void registerLoaderThread() {
         try {
-            addLoaderThread(ThreadIds.getCurrent());
+            addLoaderThread(ThreadIds.getCurrent(), CpuRank.LOADER);
         } catch (IOException e) {
             LOG.warn("cannot lower the priority of a loader thread: {}", e.toString());
         }
@@ -91,14 +91,14 @@ public final class CpuIsolation {
     }
 
     /**
-     * Ranks the threads that exist, which may have started at a low priority. The JIT compilers become loaders, because
-     * one compilation can take 100 ms. The collector ranks with the event loop, which waits for it.
+     * Ranks the threads that exist, which may have started at a low priority. The JIT compilers get the loaders' CPUs,
+     * because one compilation can take 100 ms. The collector ranks with the event loop, which waits for it.
      */
     public void registerJvmThreads() {
         visitThreads(ProcessHandle.current().pid(), threadId -> {
             String name = readThreadName(threadId);
             if (name.contains(COMPILER_THREAD_NAME)) {
-                addLoaderThread(threadId);
+                addLoaderThread(threadId, CpuRank.COMPILER);
             } else {
                 setRank(threadId, name.equals("VM Thread") ? CpuRank.CRITICAL : CpuRank.NORMAL);
             }
@@ -114,9 +114,9 @@ public final class CpuIsolation {
         }
     }
 
-    private void addLoaderThread(int threadId) {
+    private void addLoaderThread(int threadId, CpuRank rank) {
         loaderThreadIds.add(threadId);
-        setRank(threadId, CpuRank.LOADER);
+        setRank(threadId, rank);
         bindThread(threadId, loaderSlots);
     }
 

@@ -11,7 +11,9 @@ enum CpuRank {
     CRITICAL(-10, -10, 500_000),
     /** The loads of critical models, and the JVM's own threads. */
     NORMAL(0, 0, 0),
-    /** The worker's transfers and compilers, which hold locks that its event loop needs. */
+    /** The worker's compilers, which hold locks that its event loop needs (journal/start-permits.md). */
+    COMPILER(10, -10, 4_000_000),
+    /** The worker's transfers. */
     LOADER(10, 0, 4_000_000),
     /** The other ready models. */
     SHARED(10, 5, 1_000_000),
