@@ -2,7 +2,6 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -127,7 +126,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
                 }
                 owner.loop.execute(() -> onSpawned(child));
                 child.onExit().thenRunAsync(() -> onProcessExit(child.exitValue()), owner.loop);
-            } catch (IOException | InvalidInputException | OutOfMemoryError e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 owner.loop.execute(() -> {
                     reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot start the model process: " + e.getMessage());
                     finishExit();
