@@ -29,3 +29,33 @@ With 5% of all messages delayed by 3 ms on average, 0.5% of the requests are hed
 - On 400 real two-core hosts with `burn` (commit 20384b7), the receipt p99 stayed at 73 to 75 ms once both cores were busy,
   against 44 ms before. That is two service times plus detection, so over 1% of the first attempts were late there. The cause
   was not found. Preferring replicas by their measured latency is the next thing to try.
+
+## Timeouts that stalls had raised
+
+Dense `month-end` on a busy host lost up to 18 receipts to their deadline, all in the second of the faults. I suspected the retry budget. A log of each late
+request's attempts showed instead result timeouts of 130 to 280 ms, beyond the deadline. While 300 workers fetch, 2 to 4% of the replies are 50 to 150 ms late
+(`start-permits.md`), and a timeout that tracks the 99th percentile follows them. Also, a start notice's timeout of 27 ms often fired after 75: the timer was 1 or 2 ms
+late, and its extension was a whole inflated reply timeout.
+
+Virtual time: 160 receipt replicas, 4 gateways, seeds 1 to 3. The other workers stall for a share of the time, and then 40 replicas pause. Cells give that second's p99 in ms.
+
+| Option | 8% in stalls of 20 to 120 ms | 10% of messages 5 ms late; hedges | 5% of messages 15 ms late; hedges |
+|---|---|---|---|
+| Before | 113, 126, 114 | 64, 64, 74; 0.4% | 108, 104, 93; 0.5% |
+| Reply timeout from three times the p90 excess, at least 7 ms | 114, 126, 115 | 52, 53, 54; 4% | 73, 73, 73; 8.4% |
+| An attempt that lost to its hedge is no sample (**chosen**) | 64, 64, 64 | 65, 68, 65; 0.4% | 107, 88, 95; 0.5% |
+| Also the reply timeout's excess is at most an eighth of the deadline (**chosen**) | 64, 64, 64 | 60, 61, 60; 0.4% | 86, 77, 83; 2.9% |
+| A twelfth instead | 64, 64, 64 | 52, 53, 54; 1.1% | 81, 72, 77; 5.0% |
+
+The p90 was my first choice, and did nothing against stalls, which mostly count as service time. It is not used for service times either: a model with 5% of large
+inputs would compute all of those twice. For such inputs the first attempt wins, so they stay samples under the chosen rule.
+
+Those two changes did not suffice on real processes, where short stalls beat their hedges and still raised the timeout step by step. So a result timeout now leaves a hedge two service times, and the
+extension follows the timer's lateness. The virtual timers are never late, so the second has no figure of its own. With exponential stalls of 40 ms, as in the log:
+
+| Share of the time in stalls | Before: p99; missed of 15,000 | All four changes |
+|---|---|---|
+| 8% | 130, 124, 102; 2, 8, 4 | 83, 80, 77; none |
+| 20% | Over 1% late; 48, 53, 49 | 140, 142, 143; 1, 3, 0 |
+
+In `benchmarks/dispatch/run`, only the cases with delayed messages or variable service times changed. Their p99 moved by at most 1.7 ms, and the first second's from 95 to 73 ms in the worst of them.

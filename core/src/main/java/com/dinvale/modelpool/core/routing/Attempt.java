@@ -51,7 +51,7 @@ final class Attempt<P> {
         route.inFlightCount++;
         route.strategy.onAttemptSent(this);
         route.statistics.recordAttempt(AttemptEvent.SENT);
-        long transitNanos = context.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
+        long transitNanos = route.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
         if (target.mode() == DispatchMode.QUEUE) {
             setTimeout(
                     transitNanos + target.waitNanos() + route.getServiceTimeoutNanos() + route.getMinDetectionNanos(),
@@ -66,13 +66,24 @@ final class Attempt<P> {
         route.strategy.onAttemptAccepted(this, waitNanos);
         if (!call.isFinished()) {
             // The worker has the attempt, so only the return trip and the variation of the round trip remain.
-            long timeoutNanos =
-                    route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos() - context.roundTrip.getMeanNanos();
+            long timeoutNanos = route.getServiceTimeoutNanos()
+                    + route.getReplyTimeoutNanos()
+                    - context.roundTrip.getMeanNanos()
+                    + (waitNanos > 0 ? waitNanos + route.serviceTime.getExcessNanos() : 0);
             overdue = overdue && call.hasOtherAttempt();
-            setTimeout(
-                    timeoutNanos + (waitNanos > 0 ? waitNanos + route.serviceTime.getExcessNanos() : 0),
-                    this::onReplyOverdue);
+            setTimeout(Math.min(timeoutNanos, computeTimeoutLimit(waitNanos, nowNanos)), this::onReplyOverdue);
         }
+    }
+
+    /**
+     * Stalls of many workers raise the measured timeouts, possibly past the deadline. This limit leaves a hedge two service
+     * times. There is none if a result would not be clearly late by then, since such hedges would add to an overload.
+     */
+    private long computeTimeoutLimit(long waitNanos, long nowNanos) {
+        long serviceNanos = route.serviceTime.getMeanNanos();
+        long roundTripNanos = context.roundTrip.getMeanNanos();
+        long limitNanos = call.deadlineNanos - nowNanos - 2 * serviceNanos - roundTripNanos;
+        return limitNanos >= waitNanos + 2 * serviceNanos + roundTripNanos ? limitNanos : Long.MAX_VALUE;
     }
 
     void onRefused(Refused refused, long nowNanos) {
@@ -101,7 +112,8 @@ final class Attempt<P> {
                 completed.getStatus() != Completed.Status.OK && completed.getStatus() != Completed.Status.INVALID_INPUT;
         reportedBacklog = completed.getBacklog();
         reportedFreeInNanos = completed.getFreeInNanos();
-        if (completed.getStatus() == Completed.Status.OK) {
+        // An attempt that lost to its hedge was delayed by its worker. As a sample it would only postpone later hedges.
+        if (completed.getStatus() == Completed.Status.OK && !(overdue && call.hasResult())) {
             route.recordServiceTime(completed.getServiceNanos(), nowNanos);
             route.responseTime.addSample(nowNanos - sentNanos);
             context.roundTrip.addSample(
@@ -161,7 +173,7 @@ final class Attempt<P> {
             onReplyOverdue();
         } else {
             long intervalNanos =
-                    Math.max(route.getServiceTimeoutNanos() + context.getReplyTimeoutNanos(), remainingNanos / 8);
+                    Math.max(route.getServiceTimeoutNanos() + route.getReplyTimeoutNanos(), remainingNanos / 8);
             replica.probeIfQuiet(intervalNanos);
             setTimeout(intervalNanos, this::checkProgress);
         }

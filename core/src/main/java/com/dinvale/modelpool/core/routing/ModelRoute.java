@@ -140,6 +140,12 @@ final class ModelRoute<P> {
         return true;
     }
 
+    /** However noisy the round trips are, a critical call must keep enough of its deadline for a hedge. */
+    long getReplyTimeoutNanos() {
+        long limitNanos = context.roundTrip.getMeanNanos() + policy.getDeadlineNanos() / 8 + MILLISECOND;
+        return isCritical() ? Math.min(context.getReplyTimeoutNanos(), limitNanos) : context.getReplyTimeoutNanos();
+    }
+
     long getServiceTimeoutNanos() {
         return serviceTime.getMeanNanos() > 0 ? serviceTime.getUpperBoundNanos() : policy.getDeadlineNanos() / 4;
     }

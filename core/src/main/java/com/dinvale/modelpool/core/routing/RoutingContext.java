@@ -46,7 +46,8 @@ final class RoutingContext<P> {
 
     /**
      * Runs {@code task} after {@code timeoutNanos}. If the timer fires late, this gateway was paused or busy and the
-     * awaited reply may be unread in a socket, so the timeout is extended once by a round trip.
+     * awaited reply may be unread in a socket, so the timeout is extended once by a round trip. The allowance for slow
+     * round trips follows the lateness, because a busy gateway is often 1 or 2 ms late.
      */
     Scheduler.Timer scheduleTimeout(long timeoutNanos, Runnable task) {
         return new PauseAwareTimeout(timeoutNanos, task);
@@ -68,7 +69,9 @@ final class RoutingContext<P> {
             long latenessNanos = scheduler.getNanos() - dueNanos;
             if (latenessNanos > MILLISECOND) {
                 // A long pause leaves a backlog of unread messages, which takes time in proportion.
-                timer = scheduler.schedule(getReplyTimeoutNanos() + Math.min(latenessNanos / 4, SECOND / 4), task);
+                long backlogNanos = Math.min(latenessNanos / 4, SECOND / 4);
+                long transitNanos = Math.min(getReplyTimeoutNanos(), roundTrip.getMeanNanos() + 2 * latenessNanos);
+                timer = scheduler.schedule(transitNanos + backlogNanos, task);
             } else {
                 task.run();
             }

@@ -46,6 +46,50 @@ class HedgingTest {
                 .allMatch(worker -> worker.links.stream().allMatch(link -> link.closed));
     }
 
+    /** Pauses {@code worker} for a fraction of the time, in stalls of 40 ms on average. */
+    private void startStalls(VirtualPool.Worker worker, double fraction) {
+        pool.clock.schedule((long) (pool.random.nextExponential() * 40 * MILLISECOND / fraction), () -> {
+            worker.setPaused(true);
+            pool.clock.schedule((long) (pool.random.nextExponential() * 40 * MILLISECOND), () -> {
+                worker.setPaused(false);
+                startStalls(worker, fraction);
+            });
+        });
+    }
+
+    @Test
+    void stallsOfOtherWorkersDoNotPostponeHedgesPastTheDeadline() {
+        VirtualTraffic traffic = startReceipts();
+        pool.workers.subList(10, 40).forEach(worker -> startStalls(worker, 0.2));
+
+        for (int round = 0; round < 10; round++) {
+            pool.clock.advanceBy(3 * SECOND);
+            pool.workers.subList(0, 10).forEach(worker -> worker.setPaused(true));
+            pool.clock.advanceBy(SECOND / 4);
+            pool.workers.subList(0, 10).forEach(worker -> worker.setPaused(false));
+        }
+
+        assertThat(traffic.getSuccessRatio(5, 37)).isGreaterThan(0.9995);
+    }
+
+    @Test
+    void slowModelIsMeasuredAlthoughItsRequestsAreHedged() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        long[] serviceNanos = {30 * MILLISECOND};
+        IntStream.range(0, 40).forEach(index -> pool.addWorker(1).addReplica("model", 1, 0, () -> serviceNanos[0]));
+        pool.clock.advanceBy(MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 200, 1, 0, 1);
+        pool.clock.advanceBy(3 * SECOND);
+
+        serviceNanos[0] = 100 * MILLISECOND;
+        pool.clock.advanceBy(2 * SECOND);
+        long hedgedCount = pool.countAttempts("model", AttemptEvent.HEDGED);
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED)).isEqualTo(hedgedCount);
+        assertThat(traffic.getSuccessRatio(5, 7.5)).isEqualTo(1);
+    }
+
     @Test
     void stoppedModelProcessIsEjectedUntilAProbePasses() {
         VirtualTraffic traffic = startReceipts();
