@@ -5,7 +5,6 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.bench.check.StatusView;
-import com.dinvale.modelpool.bench.history.HistoryEvent.ClockCompared;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Finished;
 import com.dinvale.modelpool.bench.history.HistoryEvent.Started;
 import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
@@ -30,7 +29,6 @@ import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.ScenarioEvent;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.ClusterManifest;
-import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
@@ -38,7 +36,6 @@ import com.dinvale.modelpool.launcher.NodeCommands;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
 import java.io.PrintStream;
-import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +44,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Future;
 
 /**
@@ -55,14 +51,7 @@ import java.util.concurrent.Future;
  * start time. The first host also pushes the artifacts, applies the pool and its changes, and samples the status.
  */
 public final class HostRun {
-    /** Second 0 on every host's clock, which keeps all times positive. */
-    private static final long START_MICROS = 86_400 * RunClock.SECOND;
-
     private static final int DEFAULT_WARM_UP_SECONDS = 30;
-    private static final int CLOCK_INTERVAL_SECONDS = 10;
-    /** Until shortly before the warm-up, the hosts follow the first host's clock at this interval. */
-    private static final int FOLLOW_INTERVAL_SECONDS = 2;
-
     private static final int MAX_SETTLE_SECONDS = 60;
     private static final int MAX_SAMPLED_HOSTS = 8;
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
@@ -73,6 +62,7 @@ public final class HostRun {
     private final int hostIndex;
     private final int warmUpS;
     private final List<String> localIds;
+    private final HostNodes nodes;
     private final RunHeader header;
     private final List<Future<?>> requiredTasks = new ArrayList<>();
 
@@ -103,12 +93,13 @@ public final class HostRun {
         }
         warmUpS = Objects.requireNonNullElse(settings.warmUpS(), DEFAULT_WARM_UP_SECONDS);
         long leadS = options.startAtUnixS - Instant.now().getEpochSecond();
-        if (leadS <= warmUpS || leadS >= START_MICROS / RunClock.SECOND) {
+        if (leadS <= warmUpS || leadS >= HostClock.START_MICROS / RunClock.SECOND) {
             throw new InvalidInputException(
                     "--start-at is " + leadS + " s from now; it must leave time to start the pool and " + warmUpS
                             + " s of warm-up, and be within a day");
         }
         localIds = hosts.listNodeIds(options.name);
+        nodes = new HostNodes(options.name, localIds);
         Scenario scenario = new Scaling(
                         settings.scale(),
                         Objects.requireNonNullElse(settings.seed(), source.seed()),
@@ -170,10 +161,7 @@ public final class HostRun {
         ClusterManifest manifest = commands.createManifest(false, null);
         RunContext context = new RunContext(header, directory, output);
         RunPhases.runInterruptibly(() -> {
-            NodeProcesses processes = new NodeProcesses(manifest.nodes().stream()
-                    .filter(node -> localIds.contains(node.id()))
-                    .map(this::configureNode)
-                    .toList());
+            NodeProcesses processes = nodes.createProcesses(manifest);
             try (AdminClient admin = manifest.createAdminClient()) {
                 followSchedule(context, manifest, processes, admin, clusterDirectory);
                 context.getHistory().addEvent(new Finished(context.getClock().readMicros()));
@@ -192,31 +180,6 @@ public final class HostRun {
         return !context.hasErrors();
     }
 
-    /** A host's name may resolve to another address on the host itself than on the others. */
-    private String getListenHost() {
-        return options.name.startsWith("127.") ? options.name : "0.0.0.0";
-    }
-
-    private ClusterNode configureNode(ClusterNode node) {
-        List<String> command = new ArrayList<>(node.command());
-        command.set(command.indexOf("--host") + 1, getListenHost());
-        command.addAll(List.of("--advertise-host", options.name));
-        if (localIds.size() == 1) {
-            // Like a service under systemd. A worker that leads its session treats its CPUs as its own.
-            command.addFirst("setsid");
-        }
-        return new ClusterNode(
-                node.id(),
-                node.role(),
-                node.pid(),
-                command,
-                node.dataDir(),
-                node.namespace(),
-                node.grpc(),
-                node.http(),
-                node.logFile());
-    }
-
     private void followSchedule(
             RunContext context,
             ClusterManifest manifest,
@@ -225,31 +188,24 @@ public final class HostRun {
             Path clusterDirectory)
             throws InterruptedException {
         RunClock clock = context.getClock();
-        clock.adjustBy(
-                START_MICROS + (System.currentTimeMillis() - 1000 * options.startAtUnixS) * 1000 - clock.readMicros());
-        clock.setStartMicros(START_MICROS);
-        InetSocketAddress clockAddress = new InetSocketAddress(hosts.getHosts().getFirst(), hosts.getClockPort());
-        if (clockAddress.isUnresolved()) {
-            throw new InvalidInputException("the first host, " + clockAddress.getHostString() + ", does not resolve");
-        }
+        HostClock hostClock = new HostClock(context, hosts, hostIndex, options.startAtUnixS, warmUpS);
         if (hostIndex == 0) {
-            context.startTask(() -> ClockComparison.answerProbes(
-                    new InetSocketAddress(getListenHost(), hosts.getClockPort()), options.startAtUnixS, clock));
+            hostClock.serveProbes(nodes.getListenHost());
         }
         long launchMicros = clock.readMicros();
-        startNodes(context, processes, admin);
+        nodes.startNodes(context, processes, admin);
         StatusSampler sampler = new StatusSampler(context, admin);
         PoolDriver pool = new PoolDriver(context, admin, sampler);
         RunContext.Task recordStoreTotals = () -> {};
         if (hostIndex == 0) {
-            preparePool(context, manifest, admin, sampler, pool, clusterDirectory, launchMicros);
+            preparePool(context, hostClock, manifest, admin, sampler, pool, clusterDirectory, launchMicros);
             recordStoreTotals = RunPhases.startStoreSampling(context, manifest);
         } else {
-            synchronizeClock(context, clockAddress);
+            hostClock.followFirstHost();
         }
         FaultInjector injector = new FaultInjector(context, processes, admin, sampler, null);
         if (hostIndex == 0 || !localIds.isEmpty()) {
-            requiredTasks.add(context.startTask(() -> runFaults(context, admin, sampler, injector)));
+            requiredTasks.add(context.startTask(() -> runFaults(context, hostClock, admin, sampler, injector)));
         }
         ResourceSampler resources = new ResourceSampler(
                 context, processes::getNodes, hosts.getGenerators().contains(options.name));
@@ -285,35 +241,9 @@ public final class HostRun {
                         / 1000));
     }
 
-    private void startNodes(RunContext context, NodeProcesses processes, AdminClient admin) {
-        context.printProgress("starting " + localIds.size() + " nodes");
-        int maxStarting = 2 * Machine.countCores();
-        for (int index = 0; index < localIds.size(); index++) {
-            if (index >= maxStarting) {
-                ClusterNode earlier = processes.getNode(localIds.get(index - maxStarting));
-                // Any status means that the JVM is up; readiness may depend on other hosts.
-                Polling.waitUntil(Duration.ofMinutes(3), () -> earlier.id() + " to listen", () -> {
-                    processes.checkRunning(earlier.id());
-                    return admin.probeReadiness(earlier.parseHttpAddress()).join() != 0;
-                });
-            }
-            processes.startNode(localIds.get(index), false);
-        }
-        context.startTask(() -> {
-            context.getClock()
-                    .sleepUntil(Math.min(START_MICROS, context.getClock().readMicros() + 20 * RunClock.SECOND));
-            localIds.stream()
-                    .filter(id -> context.getClock().readMicros() < START_MICROS)
-                    .forEach(processes::checkRunning);
-        });
-    }
-
-    private Duration computeTimeUntilStart(RunClock clock) {
-        return Duration.ofMillis(Math.max(0, START_MICROS - clock.readMicros()) / 1000);
-    }
-
     private void preparePool(
             RunContext context,
+            HostClock hostClock,
             ClusterManifest manifest,
             AdminClient admin,
             StatusSampler sampler,
@@ -326,7 +256,7 @@ public final class HostRun {
         context.startTask(sampler::runSampling);
         int workerCount = hosts.countNodes(NodeRole.WORKER);
         Polling.waitUntil(
-                computeTimeUntilStart(clock),
+                hostClock.computeTimeUntilStart(),
                 () -> "the store and " + workerCount + " workers; there are " + sampler.formatProgress(),
                 () -> sampler.getLatest().workers().values().stream()
                                         .filter(WorkerStatus::live)
@@ -349,19 +279,22 @@ public final class HostRun {
                     context,
                     () -> "waiting for " + sampler.countMissingPinned() + " pinned replicas | "
                             + sampler.formatProgress(),
-                    () -> sampler.countMissingPinned() == 0 || clock.readMicros() >= START_MICROS);
+                    () -> sampler.countMissingPinned() == 0 || clock.readMicros() >= HostClock.START_MICROS);
             double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
             if (clock.readMicros() > clock.convertScenarioTime(-warmUpS)) {
                 context.recordError(
                         "the pinned replicas were not ready when the warm-up began; choose a later --start-at");
             }
             if (options.startWhenReady) {
-                bringStartForward(context, sampler);
+                Polling.pollCondition(
+                        Duration.ofSeconds(MAX_SETTLE_SECONDS),
+                        () -> sampler.getLatest().sample().settled());
+                hostClock.bringStartForward();
             }
-            clock.sleepUntil(START_MICROS);
+            clock.sleepUntil(HostClock.START_MICROS);
             context.getHistory()
                     .addEvent(new Started(
-                            START_MICROS,
+                            HostClock.START_MICROS,
                             clusterStartS,
                             pinnedReadyS,
                             warmUpS,
@@ -369,80 +302,25 @@ public final class HostRun {
         }));
     }
 
-    /** Advances this clock to just before the warm-up. The other hosts follow it, and with it the whole schedule. */
-    private void bringStartForward(RunContext context, StatusSampler sampler) {
-        Polling.pollCondition(
-                Duration.ofSeconds(MAX_SETTLE_SECONDS),
-                () -> sampler.getLatest().sample().settled());
-        RunClock clock = context.getClock();
-        clock.adjustBy(
-                Math.max(0, clock.convertScenarioTime(-warmUpS - 5.0 * FOLLOW_INTERVAL_SECONDS) - clock.readMicros()));
-        context.printProgress("the warm-up ends at Unix time " + computeStartUnixS(clock));
-    }
-
-    private static BigDecimal computeStartUnixS(RunClock clock) {
-        return BigDecimal.valueOf(System.currentTimeMillis() + (START_MICROS - clock.readMicros()) / 1000, 3);
-    }
-
-    private void synchronizeClock(RunContext context, InetSocketAddress firstHost) {
-        RunClock clock = context.getClock();
-        Polling.waitUntil(
-                computeTimeUntilStart(clock),
-                () -> "the first host to answer clock probes on UDP " + firstHost,
-                () -> adjustClock(context, firstHost).isPresent());
-        context.startTask(() -> {
-            Optional<ClockComparison> latest = Optional.empty();
-            while (clock.readMicros() < clock.convertScenarioTime(-warmUpS - 2.0 * FOLLOW_INTERVAL_SECONDS)) {
-                Thread.sleep(Duration.ofSeconds(FOLLOW_INTERVAL_SECONDS));
-                Optional<ClockComparison> previous = latest;
-                latest = adjustClock(context, firstHost).or(() -> previous);
-            }
-            latest.ifPresent(comparison ->
-                    context.getHistory().addEvent(new ClockCompared(clock.readMicros(), comparison.errorMicros())));
-            for (double second = computeStagger(); ; second += CLOCK_INTERVAL_SECONDS) {
-                clock.sleepUntil(clock.convertScenarioTime(second));
-                ClockComparison.measureOffset(firstHost, options.startAtUnixS, clock)
-                        .ifPresent(comparison -> context.getHistory()
-                                .addEvent(new ClockCompared(
-                                        clock.readMicros(),
-                                        Math.abs(comparison.offsetMicros()) + comparison.errorMicros())));
-            }
-        });
-    }
-
-    private Optional<ClockComparison> adjustClock(RunContext context, InetSocketAddress firstHost) {
-        Optional<ClockComparison> comparison =
-                ClockComparison.measureOffset(firstHost, options.startAtUnixS, context.getClock());
-        comparison.ifPresent(measured -> context.getClock().adjustBy(measured.offsetMicros()));
-        return comparison;
-    }
-
-    /** Returns this host's delay in seconds, which spreads the hosts' requests over a third of the warm-up. */
-    private double computeStagger() {
-        return warmUpS / 3.0 * hostIndex / hosts.getHosts().size();
-    }
-
-    private void runFaults(RunContext context, AdminClient admin, StatusSampler sampler, FaultInjector injector)
+    private void runFaults(
+            RunContext context, HostClock hostClock, AdminClient admin, StatusSampler sampler, FaultInjector injector)
             throws InterruptedException {
-        context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS + computeStagger()));
+        context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS + hostClock.getStaggerS()));
         StatusView placement = hostIndex == 0
                 ? PlacementSnapshot.selectHolders(sampler.getLatest(), context.getWorkload())
                 : PlacementSnapshot.fetchSnapshot(
                         new Address(hosts.getHosts().getFirst(), hosts.getClockPort()), options.token);
         if (hostIndex == 0) {
             context.startTask(() -> PlacementSnapshot.serveSnapshot(
-                    new InetSocketAddress(getListenHost(), hosts.getClockPort()), options.token, placement));
+                    new InetSocketAddress(nodes.getListenHost(), hosts.getClockPort()), options.token, placement));
         }
         HostFaults faults = new HostFaults(context, admin, placement);
         if (hostIndex == 0 && options.externalPartitions) {
             List<ExternalFaults.Entry> entries = faults.planPartitions(hosts);
             ExternalFaults.writeFile(
-                    options.outputDirectory.resolve(ExternalFaults.FILE_NAME),
-                    computeStartUnixS(context.getClock()),
-                    entries);
-            entries.forEach(
-                    entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from " + entry.fromS()
-                            + " s until " + entry.untilS() + " s after " + computeStartUnixS(context.getClock())));
+                    options.outputDirectory.resolve(ExternalFaults.FILE_NAME), hostClock.computeStartUnixS(), entries);
+            entries.forEach(entry -> context.printProgress("TO INJECT: partition " + entry.hosts() + " from "
+                    + entry.fromS() + " s until " + entry.untilS() + " s after " + hostClock.computeStartUnixS()));
         }
         if (localIds.stream().anyMatch(context.getWorkload().listNodeIds(NodeRole.CONTROLLER)::contains)) {
             context.startTask(faults::trackLeader);
