@@ -1,51 +1,75 @@
 #!/usr/bin/env python3
-"""Runs a `modelpool bench` command, and withholds CPU time from its first gateway."""
+"""Runs a `modelpool bench` command, and withholds CPU time from its first gateway, or from other nodes."""
 
 import argparse
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 
-def find_gateway_pid(output_directory: Path) -> int | None:
-    """Return the process id of the first gateway of the cluster in output_directory."""
+def find_pids(output_directory: Path, role: str) -> list[int]:
+    """Return the process ids of the cluster's nodes with this role, or none until all of them have started."""
     for manifest in output_directory.glob("*/cluster.json"):
         with suppress(FileNotFoundError, json.JSONDecodeError):
-            nodes = json.loads(manifest.read_text())["nodes"]
-            return next((int(node["pid"]) for node in nodes if node["role"] == "gateway" and node.get("pid")), None)
-    return None
+            pids = [
+                int(node.get("pid") or 0) for node in json.loads(manifest.read_text())["nodes"] if node["role"] == role
+            ]
+            return pids if all(pids) else []
+    return []
+
+
+def starve_node(pid: int, seed: int, arguments: argparse.Namespace, is_running: Callable[[], bool]) -> None:
+    """Stop and continue one process in a duty cycle."""
+    generator = random.Random(seed)
+
+    def sleep_millis(mean: float) -> None:
+        time.sleep((generator.expovariate(1 / mean) if arguments.random else mean) / 1000)
+
+    with suppress(ProcessLookupError):
+        process = os.pidfd_open(pid)
+        time.sleep(arguments.after)
+        while is_running():
+            sleep_millis(arguments.run_ms)
+            try:
+                signal.pidfd_send_signal(process, signal.SIGSTOP)
+                sleep_millis(arguments.stop_ms)
+            finally:
+                signal.pidfd_send_signal(process, signal.SIGCONT)
 
 
 def main() -> None:
-    """Stop and continue the gateway in a duty cycle until the command ends."""
+    """Starve the nodes until the command ends."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--after", type=float, default=30, help="seconds from the gateway's start to the first stop")
+    parser.add_argument("--role", choices=["gateway", "worker"], default="gateway")
+    parser.add_argument("--count", type=int, default=1, help="number of nodes to stop")
+    parser.add_argument("--after", type=float, default=30, help="seconds from the nodes' start to the first cycle")
     parser.add_argument("--stop-ms", type=float, default=80, help="stopped time in each cycle")
     parser.add_argument("--run-ms", type=float, default=20, help="running time in each cycle")
+    parser.add_argument("--random", action="store_true", help="draw both times from exponential distributions")
     parser.add_argument("--output", type=Path, required=True, help="new directory for the results")
     parser.add_argument("command", nargs="+")
     arguments = parser.parse_args()
     if arguments.output.exists():
         parser.error(f"--output {arguments.output} exists already")
     with subprocess.Popen([*arguments.command, "--output", arguments.output]) as bench:
-        while bench.poll() is None and (gateway_pid := find_gateway_pid(arguments.output)) is None:
+        pids: list[int] = []
+        while bench.poll() is None and not (pids := find_pids(arguments.output, arguments.role)):
             time.sleep(0.2)
-        if bench.poll() is None and gateway_pid is not None:
-            gateway = os.pidfd_open(gateway_pid)
-            time.sleep(arguments.after)
-            with suppress(ProcessLookupError):
-                while bench.poll() is None:
-                    try:
-                        signal.pidfd_send_signal(gateway, signal.SIGSTOP)
-                        time.sleep(arguments.stop_ms / 1000)
-                    finally:
-                        signal.pidfd_send_signal(gateway, signal.SIGCONT)
-                    time.sleep(arguments.run_ms / 1000)
+        with ThreadPoolExecutor(arguments.count) as executor:
+            futures = [
+                executor.submit(starve_node, pid, seed, arguments, lambda: bench.poll() is None)
+                for seed, pid in enumerate(pids[: arguments.count])
+            ]
+            for future in futures:
+                future.result()
     sys.exit(bench.returncode)
 
 
