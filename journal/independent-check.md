@@ -14,6 +14,7 @@ sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 mi
 
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
 (finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
+On 1a4ca3c, every check passed in both runs (33 and 34), but a review found three regressions in virtual time (findings 22 to 24).
 No gateway has been ejected since run 23, so the runs do not exercise the fix of finding 14. Three minor defects of
 transfers, found by reading, are open (findings 17, 19 and 21).
 
@@ -103,6 +104,8 @@ The 32-core machine was shared with other work, and runs 1 to 15 and 24 to 26 ha
 | 30 | 3cd8fd3 | 43 | 5, 10 | 135,979 | 83 | 589 | 14 | 38 ms | 0.60 s | All hold |
 | 31 | 439d0c4 | 41 | 4, 10 | 132,415 | 85 | 576 | 14 | 39 ms | 0.55 s | All hold |
 | 32 | 439d0c4 | 44 | 3, 10 | 127,451 | 84 | 562 | 16 | 35 ms | 0.57 s | All hold |
+| 33 | 1a4ca3c | 45 | 3, 10 | 132,740 | 83 | 568 | 14 | 40 ms | 0.54 s | All hold |
+| 34 | 1a4ca3c | 46 | 5, 10 | 139,423 | 85 | 610 | 14 | 37 ms | 0.72 s | All hold |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -122,7 +125,7 @@ Runs 24 and 25 ran together, at a load average of up to 28 and a steal time of 0
 upgrade, at up to 16 and 0.3% (1.7%). No reply was more than 22 ms past its deadline. The checks of readiness and preference came with run 24.
 
 Runs 27 to 32 ran one at a time on 10 CPUs. The flood's first second had a refusal p99 of 6 to 15 ms, and the warm-up's listeners were
-open for up to 53 s after readiness.
+open for up to 53 s after readiness. Runs 33 and 34 ran one at a time on 16 CPUs, at a load average of up to 13 and 26.
 
 `leaves.py` spreads 128 MiB from 6 to 16 workers at 20 MB/s, four of them leaves. It passed its one run, on 4314282. The leaves were
 ready after 7.8 s and uploaded nothing. With four peers paused and one killed, they took 15.6 s and uploaded 1 MiB; with the leader killed
@@ -181,6 +184,9 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
 | 20 | A gateway was isolated for 1.96 s, too briefly for its worker links to close. 9 and 22 ms after the partition healed, it refused two critical requests with 429 (`NO_CAPACITY`, "all busy"); results resumed after 52 ms. `GatewayCoordinator.isImpaired` ends with the first message from a peer, probably while the workers' replies still wait for TCP's retransmission. Only closed links keep a gateway impaired for 1 s more. | Fixed in fafbe8f; its test in `GatewayPoolTest` fails without the fix. Run 31 repeated the isolation of 1.96 s without a refusal, but its first critical request came 59 ms after the partition healed, so it may have missed the interval. Run 32 had no isolation that short |
 | 21 | A new leader registers a running leaf as an ordinary member and sends it no reply. The fetch keeps its window of four chunks, but can be given to others as a source. | Open; not reproduced |
+| 22 | `Attempt.computeTimeoutLimit` hedges large inputs that are on time, and those hedges cannot win. With 40 slots, 4 of them paused, and 650 requests/s of which 15% take 120 ms and the rest 30 ms, 6% are hedged. 1.5 to 1.8% of the admitted requests miss the deadline of 180 ms, against 0.3 to 0.5% on f47c951 or without the limit (seeds 1 to 3). That breaks P2, although `modelpool plan` asks for only 36 slots. With the 32 survivors of that plan, f47c951 also misses 1.2 to 1.4%, and 1a4ca3c 2.6 to 3.3%. | Open; reproduced in virtual time |
+| 23 | An attempt that loses to its hedge is no sample, so a canary that is over twice as slow as the old digest stays hedged. Beside 40 replicas of 30 ms, two of 70 ms delivered 1 to 7 results of about 82 executions in 3 s, against 55 to 60 on f47c951. A rollout counts their failures but not their lost results: with 3% failures, the gateways' reports met its condition for a halt in 26 of 50 seeds, against 11. | Open; reproduced in virtual time, without the planner |
+| 24 | While two gateways are cut off from each other but reach the rest, both can aggregate and wait for a lender of the other, and `updatePressure` then never relaxes. 150 s after a burst, at a tenth of the quota, loans remained in 23 of 400 seeds, against none on f47c951. No request was refused, even when one of the two paused. In the 8 such cases of another sweep, the loans ended within 40 s of the partition's end. | Open; reproduced in virtual time |
 
 ## Review of changes to the other checkers
 
@@ -240,3 +246,11 @@ A one-off simulator script restarted gateways during their forced removal, which
 1 to 5 gateways. Registration never deadlocked: every gateway had a lease 20 s after all nodes were back. But a gateway that is declared stopped, and
 that served after 1.2 s before, now waits in two cases. While a change of the gateways is unfenced, it waits 4.2 s, or longer if no blocking set is up.
 While every controller is down, it does not serve even within a majority, which P7's assumptions at 439d0c4 do not mention. The other gateways keep their leases.
+
+From f47c951 to 1a4ca3c, the tests of `core` and the simulator only gained cases. One-off scripts ran both versions in virtual time, and gave findings 22 to 24. Otherwise:
+
+- Quotas: 10,000 new simulator seeds passed. So did 864 runs with stalls, lost messages or a cut between two gateways, at 50 to 200% of the quota. After
+  each, an overload was admitted at 97.9% of the rate or more, as on f47c951, and every loan ended once the demand was low.
+- Hedges: in 48 cases with slow replicas, large inputs or late messages, at most 18% of the requests were hedged, against 0.4% on f47c951. When every
+  replica slowed from 30 to 45, 90 or 150 ms, the hedges had stopped 7 s later.
+- The compilers' priority and the extension of a late timer were only read, because virtual time has neither.
