@@ -251,6 +251,6 @@ From f47c951 to 1a4ca3c, the tests of `core` and the simulator only gained cases
 
 - Quotas: 10,000 new simulator seeds passed. So did 864 runs with stalls, lost messages or a cut between two gateways, at 50 to 200% of the quota. After
   each, an overload was admitted at 97.9% of the rate or more, as on f47c951, and every loan ended once the demand was low.
-- Hedges: in 48 cases with slow replicas, large inputs or late messages, at most 18% of the requests were hedged, against 0.4% on f47c951. When every
+- Hedges: in 54 cases with slow replicas, large inputs or late messages, at most 18% of the requests were hedged, against 0.4% on f47c951. When every
   replica slowed from 30 to 45, 90 or 150 ms, the hedges had stopped 7 s later.
 - The compilers' priority and the extension of a late timer were only read, because virtual time has neither.
