@@ -140,5 +140,5 @@ of three defects made the lenders give up their whole shares. Seeds with a refus
 | Instead of any waiting, the aggregator ignores a reduction from an earlier round (chosen) | 0 | 0 |
 
 Waiting by time instead of ticks still lost tokens when both gateways stalled (4 seeds at 150 ms). Ignoring the reduction needs no timer, and removed the
-lender's deferred answer. With stalls of up to 250 ms one seed remains; near 400 ms a lender counts as failed. `QuotaStallTest` fails in all six cases
-without the change. Accuracy (seeds 1 to 3) moved by at most 0.02 points at 0.3 and 3 ms, and by at most 0.09 in either direction at 30 and 100 ms.
+lender's deferred answer. With stalls of up to 250 ms one seed remains; near 400 ms a lender counts as failed. The wait for a lender ends after 400 ms, because one that lends to a rival never answers (finding 24 in
+`independent-check.md`). `QuotaStallTest` fails in all six cases without the change. Accuracy (seeds 1 to 3) moved by at most 0.02 points at 0.3 and 3 ms, and by at most 0.09 in either direction at 30 and 100 ms.

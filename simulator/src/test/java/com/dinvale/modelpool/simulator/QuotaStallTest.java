@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.*;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +21,36 @@ class QuotaStallTest {
                         .filter(seed -> new Run(seed, intervalMillis * MILLISECOND).countRefusals(maxStallMillis) > 0))
                 .as("seeds with a refusal")
                 .isEmpty();
+    }
+
+    @Test
+    void loansOfRivalAggregatorsEndWhileTheyStayCutOffFromEachOther() {
+        assertThat(LongStream.range(0, 60).filter(QuotaStallTest::keepsLoansOfRivals))
+                .as("seeds with an aggregator")
+                .isEmpty();
+    }
+
+    private static boolean keepsLoansOfRivals(long seed) {
+        World world = new World(seed, PlantedBug.NONE, null);
+        world.startGateways(4, 300_000);
+        world.network.reordering = true;
+        Operator operator = new Operator(world);
+        operator.applyPool(List.of(operator.createModel(MODEL, 30, 300).build()));
+        world.time.advanceBy(SECOND);
+        List<GatewayNode> gateways = new ArrayList<>(world.gateways);
+        Collections.shuffle(gateways, world.random);
+        world.network.changeBlock(gateways.get(0), gateways.get(1), 1);
+        world.network.changeBlock(gateways.get(1), gateways.get(0), 1);
+        world.time.advanceBy(3 * SECOND);
+        for (int index = 0; index < 25; index++) {
+            gateways.subList(0, 2).forEach(gateway -> gateway.requestToken(MODEL, _ -> {}));
+            world.time.advanceBy(MILLISECOND);
+        }
+        for (int index = 0; index < 450; index++) {
+            world.selectRandom(gateways).requestToken(MODEL, _ -> {});
+            world.time.advanceBy(SECOND / 3);
+        }
+        return gateways.stream().anyMatch(gateway -> gateway.getQuotas().getAggregatedModelCount() > 0);
     }
 
     private static final class Run {

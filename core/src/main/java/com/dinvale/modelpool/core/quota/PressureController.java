@@ -45,6 +45,7 @@ final class PressureController {
 
     private long holdNanos = MIN_HOLD_NANOS;
     private long holdUntilNanos;
+    private long raisedNanos;
     private long releasedNanos;
     private long halfFullNanos;
     private long lastNeededNanos;
@@ -66,10 +67,12 @@ final class PressureController {
 
     /**
      * Whether a lender has yet to answer the request for spare capacity. The bucket then understates what is spare, so
-     * only an empty bucket changes the pressure.
+     * only an empty bucket changes the pressure. The wait is limited, because one that lends to a rival never answers.
      */
     boolean isAwaitingLenders(long nowNanos) {
-        return getPressure() == QUOTA_PRESSURE_MEDIUM && !loans.isAnswered(nowNanos);
+        return getPressure() == QUOTA_PRESSURE_MEDIUM
+                && nowNanos - raisedNanos < QuotaTiming.CONTACT_NANOS
+                && !loans.isAnswered(nowNanos);
     }
 
     /** Whether the peers have been asked for all that they can lend. */
@@ -131,6 +134,7 @@ final class PressureController {
                         holdNanos * HOLD_BACKOFF_FACTOR)
                 : MIN_HOLD_NANOS;
         holdUntilNanos = nowNanos + holdNanos + 2 * manager.getMaxRoundTripNanos();
+        raisedNanos = nowNanos;
         halfFullNanos = nowNanos;
         lastNeededNanos = nowNanos;
         // The first step leaves half of a share for the clients that come to a lender if this gateway fails.

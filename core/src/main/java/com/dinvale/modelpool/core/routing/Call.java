@@ -50,7 +50,6 @@ public final class Call<P> implements TokenCallback {
     private int inputBytes;
     private @Nullable Target<P> admissionTarget;
     private @Nullable Replica<P> failedReplica;
-    private boolean resultDelivered;
     private int executionCount = 1;
     private int modelFailureCount;
     private Reason timeoutReason = Reason.DEADLINE;
@@ -131,10 +130,6 @@ public final class Call<P> implements TokenCallback {
         return state == State.FINISHED;
     }
 
-    boolean hasResult() {
-        return resultDelivered;
-    }
-
     boolean acceptsEveryReplica() {
         return digest.isEmpty() && attempts.isEmpty() && failedReplica == null;
     }
@@ -184,7 +179,6 @@ public final class Call<P> implements TokenCallback {
                     "ran on " + resultDigest + ", whose approval cannot be confirmed: this gateway's lease expired");
         } else {
             finishCall();
-            resultDelivered = true;
             route.statistics.recordResult(resultDigest, context.scheduler.getNanos() - caller.getArrivalNanos());
             context.demand.markActive(route);
             caller.onResult(resultDigest, outputs);
