@@ -116,8 +116,11 @@ between 63 and 67 s. Clock error was at most 16, 10 and 114 ms. The links were n
 - The 320 fetches of the surge took 14 to 46 s (median 25, p90 32). The scale-out took 4 s longer than in the last run, as the comparison predicted.
 - `month-end`'s worst seconds were 141 and 142, with no fault or load under way. The withheld CPU time did not rise then; the cause was not found.
 - **Small models lose requests while the invoices load.** In `month-end`, 1,941 were refused with `NO_CAPACITY`, all from second 16 to 38, which is up to
-  10% of a second's. The first full run lost 0.023% and the second's figure was not recorded, so this may be a regression. It was not analysed.
-  With 40 workers there were no such refusals, with leaves or without.
+  10% of a second's. The first full run lost 0.023% and the second's figure was not recorded, so this may be a regression.
+  With 40 workers there were no such refusals, with leaves or without. The history shows that all of them hit the busiest small model, at 375 requests/s.
+  The surge displaced 5 of its 17 replicas, and 11 of the other 12 were on workers that fetched the invoice model. About 20 shared slots then served 260
+  requests/s, where 20 ms each would allow 1,000. I infer that transfers and tunnels took most of those CPUs; no CPU trace exists. The planner added only two replicas, because it
+  deliberately ignores longer service times during heavy loading (`placement-demand.md`). The refusals ended with the fetches.
 - In `month-end-standby`, one gateway's receipts had a p99 of 60 ms, and five had 44 to 45 ms.
 - `reload-storm` no longer stalls the gateways: the three seconds after the kills had a p99 of 58, 61 and 50 ms.
 
@@ -242,3 +245,8 @@ On paper, with 400 gateways and 6,000 models, in this order:
 | The status | 2.9 MB | 29 MB |
 
 Excerpts and subsets would still hold. Cells of about 4,000 workers, each with its own gateways, its own planner and a share of every quota, would bound all four.
+
+## Forty workers with bounded hedge timeouts
+
+One `month-end --extend 40` at 1a4ca3c, on 40 two-core workers with `burn`, real sizes and pauses for partitions: P1 to P6 held, and every receipt and every request of the small
+models was in time. The receipt p99 was 59 ms and the worst second 87 ms; the reserve was whole after 8.4 s, and invoices reached 484 and 513 a second (goals 477 and 504).
