@@ -43,19 +43,26 @@ Virtual time: 160 receipt replicas, 4 gateways, seeds 1 to 3. The other workers 
 |---|---|---|---|
 | Before | 113, 126, 114 | 64, 64, 74; 0.4% | 108, 104, 93; 0.5% |
 | Reply timeout from three times the p90 excess, at least 7 ms | 114, 126, 115 | 52, 53, 54; 4% | 73, 73, 73; 8.4% |
-| An attempt that lost to its hedge is no sample (**chosen**) | 64, 64, 64 | 65, 68, 65; 0.4% | 107, 88, 95; 0.5% |
+| An attempt that lost to its hedge is no sample (dropped, see below) | 64, 64, 64 | 65, 68, 65; 0.4% | 107, 88, 95; 0.5% |
 | Also the reply timeout's excess is at most an eighth of the deadline (**chosen**) | 64, 64, 64 | 60, 61, 60; 0.4% | 86, 77, 83; 2.9% |
 | A twelfth instead | 64, 64, 64 | 52, 53, 54; 1.1% | 81, 72, 77; 5.0% |
 
 The p90 was my first choice, and did nothing against stalls, which mostly count as service time. It is not used for service times either: a model with 5% of large
-inputs would compute all of those twice. For such inputs the first attempt wins, so they stay samples under the chosen rule.
+inputs would compute all of those twice. For such inputs the first attempt wins, so they stay samples under the third row's rule.
 
-Those two changes did not suffice on real processes, where short stalls beat their hedges and still raised the timeout step by step. So a result timeout now leaves a hedge two service times, and the
-extension follows the timer's lateness. The virtual timers are never late, so the second has no figure of its own. With exponential stalls of 40 ms, as in the log:
+Those two changes did not suffice on real processes, where short stalls beat their hedges and still raised the timeout step by step. So c9dcdf0 limited a result timeout to leave a
+hedge two service times. The extension of a late timer now follows its lateness; virtual timers are never late, so that has no figure of its own.
 
-| Share of the time in stalls | Before: p99; missed of 15,000 | All four changes |
-|---|---|---|
-| 8% | 130, 124, 102; 2, 8, 4 | 83, 80, 77; none |
-| 20% | Over 1% late; 48, 53, 49 | 140, 142, 143; 1, 3, 0 |
+A review found two regressions in c9dcdf0 (`independent-check.md`, findings 22 and 23). The limit also hedged large inputs that were on time, which broke P2 near full load. And a slow canary always lost to its
+hedges, so its results never counted against its failures. Time alone cannot tell a stall from a long computation, but a probe can. With exponential stalls of 40 ms, as in the log:
 
-In `benchmarks/dispatch/run`, only the cases with delayed messages or variable service times changed. Their p99 moved by at most 1.7 ms, and the first second's from 95 to 73 ms in the worst of them.
+| Option | 8% of the time in stalls | 20%; missed of 15,000 | Lognormal service times, no stalls | 15% of inputs take 120 ms: missed |
+|---|---|---|---|---|
+| Before | 130, 124, 102 | Over 1% late; 48, 53, 49 | 106, 131, 112 | 0.3 to 0.5% |
+| The limit, and losers are no samples (c9dcdf0) | 83, 80, 77 | 140, 142, 143; 1, 3, 0 | 97, 109, 111 | **1.5 to 1.8%** |
+| Probes from 1.25 service times, and losers are no samples | 76, 77, 77 | 104, 105, 105; 1, 1, 3 | 85, 89, 88 | 0.4 to 0.5% |
+| Probes, and every attempt is a sample (**chosen**) | 80, 81, 82 | 106, 107, 109; 1, 1, 2 | 83, 91, 86 | 0.3 to 0.5% |
+
+Leaving out the losers gains only 4 ms beside the probes. It also kept hedging a model whose executions are slow by chance, and needed a separate count for rollouts, so it is gone.
+Probes cost nothing while the measured timeout is short, as with a constant service time on a quiet network. A slot's thread that stalls while its process answers probes still waits for the measured timeout.
+In `benchmarks/dispatch/run`, only the cases with variable service times changed. Their p99 moved by at most 1.7 ms, and the first second's from 68 and 95 to 65 and 71 ms.

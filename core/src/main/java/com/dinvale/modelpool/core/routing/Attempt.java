@@ -71,19 +71,33 @@ final class Attempt<P> {
                     - context.roundTrip.getMeanNanos()
                     + (waitNanos > 0 ? waitNanos + route.serviceTime.getExcessNanos() : 0);
             overdue = overdue && call.hasOtherAttempt();
-            setTimeout(Math.min(timeoutNanos, computeTimeoutLimit(waitNanos, nowNanos)), this::onReplyOverdue);
+            long lateNanos = waitNanos + route.serviceTime.getMeanNanos() * 5 / 4 + context.roundTrip.getMeanNanos();
+            awaitResult(nowNanos + timeoutNanos, lateNanos);
         }
     }
 
     /**
-     * Stalls of many workers raise the measured timeouts, possibly past the deadline. This limit leaves a hedge two service
-     * times. There is none if a result would not be clearly late by then, since such hedges would add to an overload.
+     * Large inputs and stalls of other workers raise the measured timeout, possibly past the deadline. So until
+     * {@code dueNanos}, probes tell a stopped worker, where a hedge helps, from a long computation, where it only adds load.
      */
-    private long computeTimeoutLimit(long waitNanos, long nowNanos) {
-        long serviceNanos = route.serviceTime.getMeanNanos();
-        long roundTripNanos = context.roundTrip.getMeanNanos();
-        long limitNanos = call.deadlineNanos - nowNanos - 2 * serviceNanos - roundTripNanos;
-        return limitNanos >= waitNanos + 2 * serviceNanos + roundTripNanos ? limitNanos : Long.MAX_VALUE;
+    private void awaitResult(long dueNanos, long probeDelayNanos) {
+        long timeoutNanos = dueNanos - context.scheduler.getNanos();
+        long probeTimeoutNanos = route.getReplyTimeoutNanos() + route.policy.getDeadlineNanos() / 32;
+        if (timeoutNanos <= probeDelayNanos + probeTimeoutNanos) {
+            setTimeout(Math.max(0, timeoutNanos), this::onReplyOverdue);
+            return;
+        }
+        setTimeout(probeDelayNanos, () -> {
+            long probedNanos = context.scheduler.getNanos();
+            replica.startProbe();
+            setTimeout(probeTimeoutNanos, () -> {
+                if (replica.isHealthySince(probedNanos)) {
+                    awaitResult(dueNanos, route.serviceTime.getMeanNanos() / 2);
+                } else {
+                    onReplyOverdue();
+                }
+            });
+        });
     }
 
     void onRefused(Refused refused, long nowNanos) {
@@ -112,8 +126,7 @@ final class Attempt<P> {
                 completed.getStatus() != Completed.Status.OK && completed.getStatus() != Completed.Status.INVALID_INPUT;
         reportedBacklog = completed.getBacklog();
         reportedFreeInNanos = completed.getFreeInNanos();
-        // An attempt that lost to its hedge was delayed by its worker. As a sample it would only postpone later hedges.
-        if (completed.getStatus() == Completed.Status.OK && !(overdue && call.hasResult())) {
+        if (completed.getStatus() == Completed.Status.OK) {
             route.recordServiceTime(completed.getServiceNanos(), nowNanos);
             route.responseTime.addSample(nowNanos - sentNanos);
             context.roundTrip.addSample(

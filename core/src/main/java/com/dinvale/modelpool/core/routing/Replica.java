@@ -71,6 +71,11 @@ final class Replica<P> {
         return unresponsive;
     }
 
+    /** Whether a probe or a request has passed through the model process since {@code timeNanos}. */
+    boolean isHealthySince(long timeNanos) {
+        return healthyNanos - timeNanos >= 0;
+    }
+
     void markSuspect() {
         if (!suspect && !removed) {
             suspect = true;
@@ -87,7 +92,7 @@ final class Replica<P> {
     }
 
     /** Sends a probe through the model process, unless one is under way. */
-    private void startProbe() {
+    void startProbe() {
         if (probeTimer == null && !removed) {
             long sentNanos = route.context.scheduler.getNanos();
             worker.sendProbe(this);

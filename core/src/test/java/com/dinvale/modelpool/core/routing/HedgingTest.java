@@ -73,6 +73,22 @@ class HedgingTest {
     }
 
     @Test
+    void longComputationOnALiveWorkerIsNotHedged() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        IntStream.range(0, 40)
+                .forEach(index -> pool.addWorker(1)
+                        .addReplica("model", 1, 0, () -> (pool.random.nextInt(100) < 30 ? 120 : 15) * MILLISECOND));
+        pool.clock.advanceBy(MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 400, 1, 0, 1);
+        pool.clock.advanceBy(3 * SECOND);
+        long hedgedCount = pool.countAttempts("model", AttemptEvent.HEDGED);
+        pool.clock.advanceBy(10 * SECOND);
+
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED) - hedgedCount)
+                .isLessThan(traffic.requests.size() / 100);
+    }
+
+    @Test
     void slowModelIsMeasuredAlthoughItsRequestsAreHedged() {
         pool.addModel("model", Priority.CRITICAL, 180);
         long[] serviceNanos = {30 * MILLISECOND};
