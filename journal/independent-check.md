@@ -15,6 +15,7 @@ sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 mi
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
 (finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
 On 1a4ca3c, every check passed in both runs (33 and 34), but a review found three regressions in virtual time (findings 22 to 24).
+On c3a1178, those are fixed and every check passed in both runs (35 and 36). Findings 25 and 26 are small costs of its hedging.
 No gateway has been ejected since run 23, so the runs do not exercise the fix of finding 14. Three minor defects of
 transfers, found by reading, are open (findings 17, 19 and 21).
 
@@ -106,6 +107,8 @@ The 32-core machine was shared with other work, and runs 1 to 15 and 24 to 26 ha
 | 32 | 439d0c4 | 44 | 3, 10 | 127,451 | 84 | 562 | 16 | 35 ms | 0.57 s | All hold |
 | 33 | 1a4ca3c | 45 | 3, 10 | 132,740 | 83 | 568 | 14 | 40 ms | 0.54 s | All hold |
 | 34 | 1a4ca3c | 46 | 5, 10 | 139,423 | 85 | 610 | 14 | 37 ms | 0.72 s | All hold |
+| 35 | c3a1178 | 47 | 3, 10 | 131,107 | 84 | 546 | 13 | 38 ms | 0.53 s | All hold |
+| 36 | c3a1178 | 48 | 5, 10 | 136,124 | 82 | 573 | 12 | 36 ms | 0.62 s | All hold |
 
 Runs 1 to 8 had neither phases 2 and 8, nor HTTP/2, nor the check of quota loans; run 1 also lacked phase 4. The failover
 check came with run 5. The check of quota loans first judged only phase 2, which runs 10 and 13 passed. Their records showed
@@ -125,7 +128,7 @@ Runs 24 and 25 ran together, at a load average of up to 28 and a steal time of 0
 upgrade, at up to 16 and 0.3% (1.7%). No reply was more than 22 ms past its deadline. The checks of readiness and preference came with run 24.
 
 Runs 27 to 32 ran one at a time on 10 CPUs. The flood's first second had a refusal p99 of 6 to 15 ms, and the warm-up's listeners were
-open for up to 53 s after readiness. Runs 33 and 34 ran one at a time on 16 CPUs, at a load average of up to 13 and 26.
+open for up to 53 s after readiness. Runs 33 to 36 ran one at a time on 16 CPUs, at a load average of up to 13, 26, 26 and 20.
 
 `leaves.py` spreads 128 MiB from 6 to 16 workers at 20 MB/s, four of them leaves. It passed its one run, on 4314282. The leaves were
 ready after 7.8 s and uploaded nothing. With four peers paused and one killed, they took 15.6 s and uploaded 1 MiB; with the leader killed
@@ -184,9 +187,11 @@ revocation of a digest that it had approved again. The check now compares a revo
 | 19 | A worker does not compare a prefetch with its policy, and a revocation does not cancel one. P5 holds, because a load checks the approval and verifies the file again. | Open; not reproduced |
 | 20 | A gateway was isolated for 1.96 s, too briefly for its worker links to close. 9 and 22 ms after the partition healed, it refused two critical requests with 429 (`NO_CAPACITY`, "all busy"); results resumed after 52 ms. `GatewayCoordinator.isImpaired` ends with the first message from a peer, probably while the workers' replies still wait for TCP's retransmission. Only closed links keep a gateway impaired for 1 s more. | Fixed in fafbe8f; its test in `GatewayPoolTest` fails without the fix. Run 31 repeated the isolation of 1.96 s without a refusal, but its first critical request came 59 ms after the partition healed, so it may have missed the interval. Run 32 had no isolation that short |
 | 21 | A new leader registers a running leaf as an ordinary member and sends it no reply. The fetch keeps its window of four chunks, but can be given to others as a source. | Open; not reproduced |
-| 22 | `Attempt.computeTimeoutLimit` hedges large inputs that are on time, and those hedges cannot win. With 40 slots, 4 of them paused, and 650 requests/s of which 15% take 120 ms and the rest 30 ms, 6% are hedged. 1.5 to 1.8% of the admitted requests miss the deadline of 180 ms, against 0.3 to 0.5% on f47c951 or without the limit (seeds 1 to 3). That breaks P2, although `modelpool plan` asks for only 36 slots. With the 32 survivors of that plan, f47c951 also misses 1.2 to 1.4%, and 1a4ca3c 2.6 to 3.3%. | Open; reproduced in virtual time |
-| 23 | An attempt that loses to its hedge is no sample, so a canary that is over twice as slow as the old digest stays hedged. Beside 40 replicas of 30 ms, two of 70 ms delivered 1 to 7 results of about 82 executions in 3 s, against 55 to 60 on f47c951. A rollout counts their failures but not their lost results: with 3% failures, the gateways' reports met its condition for a halt in 26 of 50 seeds, against 11. | Open; reproduced in virtual time, without the planner |
-| 24 | While two gateways are cut off from each other but reach the rest, both can aggregate and wait for a lender of the other, and `updatePressure` then never relaxes. 150 s after a burst, at a tenth of the quota, loans remained in 23 of 400 seeds, against none on f47c951. No request was refused, even when one of the two paused. In the 8 such cases of another sweep, the loans ended within 40 s of the partition's end. | Open; reproduced in virtual time |
+| 22 | `Attempt.computeTimeoutLimit` hedges large inputs that are on time, and those hedges cannot win. With 40 slots, 4 of them paused, and 650 requests/s of which 15% take 120 ms and the rest 30 ms, 6% are hedged. 1.5 to 1.8% of the admitted requests miss the deadline of 180 ms, against 0.3 to 0.5% on f47c951 or without the limit (seeds 1 to 3). That breaks P2, although `modelpool plan` asks for only 36 slots. With the 32 survivors of that plan, f47c951 also misses 1.2 to 1.4%, and 1a4ca3c 2.6 to 3.3%. | Fixed in c3a1178 (`hedging.md`). All 12 cases of the reproduction equal f47c951's, without hedges. The 32 survivors still miss 1.2 to 1.4%, so the plan is too small for this mix in both versions |
+| 23 | An attempt that loses to its hedge is no sample, so a canary that is over twice as slow as the old digest stays hedged. Beside 40 replicas of 30 ms, two of 70 ms delivered 1 to 7 results of about 82 executions in 3 s, against 55 to 60 on f47c951. A rollout counts their failures but not their lost results: with 3% failures, the gateways' reports met its condition for a halt in 26 of 50 seeds, against 11. | Fixed in c3a1178: 55 to 60 results, and the condition in 11 of 50 seeds. Measured in virtual time, without the planner |
+| 24 | While two gateways are cut off from each other but reach the rest, both can aggregate and wait for a lender of the other, and `updatePressure` then never relaxes. 150 s after a burst, at a tenth of the quota, loans remained in 23 of 400 seeds, against none on f47c951. No request was refused, even when one of the two paused. In the 8 such cases of another sweep, the loans ended within 40 s of the partition's end. | Fixed in 93ba802 (`quota-partial-loans.md`): loans remain in none of the 400 seeds |
+| 25 | With finding 22's inputs and paused workers, a very noisy network costs more deadlines than on f47c951. With 20% of the messages late by 20 ms on average and 550 requests/s, 14% are hedged and 1.04% miss, against 0.3% and 0.79%. With 5% late and 650 requests/s, 0.84% miss against 0.70% (means of 12 seeds). Without the limit in `ModelRoute.getReplyTimeoutNanos`, 0.91% and 0.71% miss. With a constant service time, the same noise has a p99 of 87 to 94 ms instead of 113 to 118. | Open, a trade-off; reproduced in virtual time |
+| 26 | `Replica.startProbe` sends nothing to a replica that has left its worker's table, but `Attempt.awaitResult` still waits for the reply. A long computation that is running there is therefore hedged: two executions instead of one, with the same result and latency. | Open, minor; reproduced in virtual time |
 
 ## Review of changes to the other checkers
 
@@ -254,3 +259,16 @@ From f47c951 to 1a4ca3c, the tests of `core` and the simulator only gained cases
 - Hedges: in 54 cases with slow replicas, large inputs or late messages, at most 18% of the requests were hedged, against 0.4% on f47c951. When every
   replica slowed from 30 to 45, 90 or 150 ms, the hedges had stopped 7 s later.
 - The compilers' priority and the extension of a late timer were only read, because virtual time has neither.
+
+From f47c951 to c3a1178, no existing test or checker lost or changed a line. The new tests were read, not run, for this review. The models of `run.py` have constant
+service times, so one-off scripts checked the probes, and gave findings 25 and 26. Otherwise, in virtual time:
+
+- Quotas: 3,000 new simulator seeds passed, and so did the 864 runs above.
+- Hedges: 51 of the 54 cases above equal f47c951's. The other three have late messages (finding 25).
+- Probes: in 31 cases with large inputs, stalls, late messages or deadlines from 20 ms to 5 s, there were at most 0.94 probes per request, and 0.01 with a constant
+  service time. Every request had one reply. When a tenth of the model processes stopped repeatedly, 0.13 to 0.44% missed the deadline, against 0.50 to 0.66%.
+- Ejections: stalls are detected more often. With 2% of the time in stalls of 40 ms, the gateways reported 93 to 179 ejections in 20 s, against 38 to 86.
+
+A probe must also pass through a process whose CPUs are all busy. In one run of each version on real processes, two workers had two exclusive slots and two CPUs each.
+Four closed-loop clients used a patched `burn` model, in which 15% of the inputs took 120 ms and the rest 30 ms. c3a1178 hedged 17 of about 2,200 requests in the first 25 s, against 11
+with f47c951's routing. Neither hedged or ejected anything in the next 30 s (2,700 requests).
