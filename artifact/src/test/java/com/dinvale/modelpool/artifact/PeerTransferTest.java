@@ -97,8 +97,12 @@ class PeerTransferTest {
     @Test
     void forwardsChunksBeforeTheFileIsComplete() {
         List<ArtifactLease> leases = startFetches(TransferScheme.CHAIN, 3, SIZE / 16);
-        TransferFleet.waitUntil(() -> fleet.workers.get(2).readCounter("received.bytes", "source", "peer") > 0);
-        assertThat(leases.getFirst().getFile()).isNotDone();
+        // The workers reach the tracker in any order, so any of them may be the one that reads the store.
+        TransferFleet.waitUntil(() -> fleet.workers.stream()
+                        .filter(worker -> worker.readCounter("received.bytes", "source", "peer") > 0)
+                        .count()
+                >= 2);
+        assertThat(leases).noneMatch(lease -> lease.getFile().isDone());
     }
 
     @ParameterizedTest
