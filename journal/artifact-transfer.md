@@ -118,3 +118,5 @@ on these machines (`huge-pages.md`).
   measured.
 - **`gc` against approval.** A lookup for approval resets the artifact's idle time, and the store deletes only what is still
   idle, under one lock. S3 has no lock, so each side writes a marker and then lists the other's.
+- **The forwarding test** timed out once on two cores. It assumed that the last of three workers receives from a peer, but that worker reached the tracker
+  first in 1 of 25 runs, and then reads the store. The test now requires peer bytes on any two workers before any file is complete.

@@ -59,3 +59,15 @@ Dense `month-end`, alternating on an idle 32-core machine whose memory had been 
 
 The worst second of d13316c may be a regression; it was not compared with 0.2.0 on one machine. In one more run at 439d0c4, cut off at 25 s and with 1.7
 cores stolen, it was 89 ms in second 17. That is before the faults, while 300 model processes start.
+
+It is not a regression of that size. a837f8f (0.2.0) and f47c951 then alternated on one machine, seeds 1 to 4. Their worst seconds were over 1% late (4.6 cores stolen, P3 violated), 50, 63 and 57 ms
+against 48, 58, 61 and 68 ms. The higher figures belong to hosts that supply new memory slowly (`start-permits.md`).
+
+## Against c9dcdf0
+
+| Seeds 1, 2, 3, alternating | `baseline` | c9dcdf0 |
+|---|---|---|
+| Receipt p99, ms | Over 1% late (the host was disturbed), 63.9, 81.9 | 35.6, 34.8, 34.9 |
+| Worst second, ms | Over 1% late | 48, 49, 51 |
+| In time, % | 94.0, 99.73, 99.63 | 100 |
+| Violated | P2 and P6; P6; P6 | None |

@@ -66,3 +66,15 @@ hedges, so its results never counted against its failures. Time alone cannot tel
 Leaving out the losers gains only 4 ms beside the probes. It also kept hedging a model whose executions are slow by chance, and needed a separate count for rollouts, so it is gone.
 Probes cost nothing while the measured timeout is short, as with a constant service time on a quiet network. A slot's thread that stalls while its process answers probes still waits for the measured timeout.
 In `benchmarks/dispatch/run`, only the cases with variable service times changed. Their p99 moved by at most 1.7 ms, and the first second's from 68 and 95 to 65 and 71 ms.
+
+On real processes, f47c951 and c3a1178 alternated on an idle 32-core machine, seeds 1 to 3: `starve.py --role worker --count 40 --after 35 --stop-ms 40 --run-ms 400 --random --output DIR --
+bin/modelpool bench month-end-no-faults --scale 0.1 --compute wait --size-scale 1/256`. This includes the compilers' priority (`start-permits.md`).
+
+| | Before | After |
+|---|---|---|
+| Receipts that missed their deadline, of about 24,000 | 43, 39, 46 | 0, 1, 1 |
+| p99, ms | 126, 123, 125 | 99, 96, 100 |
+| Worst second, ms | 171, over 1% late twice | 116, 116, 113 |
+
+The costs are findings 25 and 26 in `independent-check.md`. The first is a trade-off that I kept: with large inputs, near full load and a fifth of all messages 20 ms late, 1.04% miss the deadline
+instead of 0.79%, about half of it from the limit on the reply timeout. With a constant service time on that network, the p99 falls from 115 to 90 ms.
