@@ -78,3 +78,7 @@ bin/modelpool bench month-end-no-faults --scale 0.1 --compute wait --size-scale 
 
 The costs are findings 25 and 26 in `independent-check.md`. The first is a trade-off that I kept: with large inputs, near full load and a fifth of all messages 20 ms late, 1.04% miss the deadline
 instead of 0.79%, about half of it from the limit on the reply timeout. With a constant service time on that network, the p99 falls from 115 to 90 ms.
+
+In dense `month-end`, cut off at 28 s on a host that supplies new memory slowly, the first two changes gave worst seconds of 113, 119 and 75 ms, and c9dcdf0's code 85 and 74 ms. The stolen
+time varied, so these show no clear gain. At c3a1178, 9 of 15 dense runs missed a goal, 8 of them while the hypervisor withheld cores, and one `retry-storm` with 15 cores withheld
+violated P2, P3 and P6 (`docs/performance.md` lists them). The old code did not run beside them, so they do not show whether the probes cost anything on a starved machine.
