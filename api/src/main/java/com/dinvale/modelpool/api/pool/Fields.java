@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.api.pool;
 
+import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -104,6 +105,20 @@ final class Fields {
             return number.longValue();
         }
         throw createError(key, "a whole number from " + minimum + " to " + maximum);
+    }
+
+    long getSize(String key, long maxBytes) {
+        long bytes = parseValue(key, ByteSizes::parseSize);
+        if (bytes < 1 || bytes > maxBytes) {
+            throw createError(key, "1 byte to " + ByteSizes.formatSize(maxBytes));
+        }
+        return bytes;
+    }
+
+    boolean getBoolean(String key) {
+        return getValue(key) instanceof Boolean flag
+                ? flag
+                : getChoice(key, List.of("true", "false")).equals("true");
     }
 
     /** Templates often quote numbers. */

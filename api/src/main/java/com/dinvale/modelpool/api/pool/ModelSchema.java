@@ -23,19 +23,25 @@ public final class ModelSchema {
 
     public static final String NAME_RULE = "1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit";
 
+    /** The limit on the body of any inference request, and the upper bound of {@code max_request_size}. */
+    public static final int MAX_REQUEST_BYTES = 64 << 20;
+
     private static final List<String> KEYS = List.of(
             "name",
             "priority",
             "runtime",
             "approved_digests",
             "active_digest",
+            "canary",
             "memory",
             "deadline",
             "fallback",
             "quota",
             "reserve",
             "standby_replicas",
-            "max_replicas");
+            "max_replicas",
+            "max_request_size",
+            "prefetch");
     /** The fallback is sent in a header. */
     private static final Pattern FALLBACK = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
 
@@ -76,12 +82,19 @@ public final class ModelSchema {
                     "fallback", FALLBACK, "1 to 256 printable ASCII characters without surrounding spaces"));
         }
         parseDigests(fields, model);
+        if (fields.hasKey("canary") && model.getApprovedCount() > 0) {
+            parseCanary(fields.getMapping("canary", List.of("digest", "percent")), model);
+        }
         parseMemoryAndDeadline(fields, model);
         parseQuota(fields.getMapping("quota", List.of("rate", "burst")), model);
         if (fields.hasKey("reserve")) {
             parseReserve(fields.getMapping("reserve", List.of("slots", "replicas")), model);
         }
         parseReplicaLimits(fields, model);
+        if (fields.hasKey("max_request_size")) {
+            model.setMaxRequestBytes(fields.getSize("max_request_size", MAX_REQUEST_BYTES));
+        }
+        model.setPrefetchDisabled(fields.hasKey("prefetch") && !fields.getBoolean("prefetch"));
         return model.build();
     }
 
@@ -109,13 +122,19 @@ public final class ModelSchema {
         }
     }
 
+    private static void parseCanary(Fields canary, ModelPolicy.Builder model) {
+        String digest = canary.parseValue("digest", Digests::parseDigest);
+        if (digest.equals(model.getActiveDigest())
+                || !listDigests(model.build()).contains(digest)) {
+            throw canary.createError("digest", "one of approved_digests other than active_digest");
+        }
+        model.setCanaryDigest(digest).setCanaryPercent(canary.getNumber("percent", 0, 100));
+    }
+
     private static void parseMemoryAndDeadline(Fields fields, ModelPolicy.Builder model) {
         model.setMemoryDerived(!fields.hasKey("memory"));
         if (fields.hasKey("memory")) {
-            model.setMemoryBytes(fields.parseValue("memory", ByteSizes::parseSize));
-            if (model.getMemoryBytes() < 1 || model.getMemoryBytes() > MAX_MEMORY_BYTES) {
-                throw fields.createError("memory", "1 byte to " + ByteSizes.formatSize(MAX_MEMORY_BYTES));
-            }
+            model.setMemoryBytes(fields.getSize("memory", MAX_MEMORY_BYTES));
         }
         model.setDeadlineNanos(
                 fields.hasKey("deadline")
@@ -178,9 +197,14 @@ public final class ModelSchema {
         if (!model.getActiveDigest().isEmpty()) {
             entry.put("active_digest", model.getActiveDigest());
         }
+        if (!model.getCanaryDigest().isEmpty()) {
+            Map<String, Object> canary = new LinkedHashMap<>();
+            canary.put("digest", model.getCanaryDigest());
+            canary.put("percent", formatNumber(model.getCanaryPercent()));
+            entry.put("canary", canary);
+        }
         if (!model.getMemoryDerived()) {
-            String size = ByteSizes.formatSize(model.getMemoryBytes());
-            entry.put("memory", size.endsWith("B") ? size : (Object) model.getMemoryBytes());
+            entry.put("memory", formatSize(model.getMemoryBytes()));
         }
         entry.put("deadline", Durations.formatNanos(model.getDeadlineNanos()));
         if (!model.getFallback().isEmpty()) {
@@ -202,7 +226,18 @@ public final class ModelSchema {
         if (model.hasMaxReplicas()) {
             entry.put("max_replicas", model.getMaxReplicas());
         }
+        if (model.getMaxRequestBytes() != 0) {
+            entry.put("max_request_size", formatSize(model.getMaxRequestBytes()));
+        }
+        if (model.getPrefetchDisabled()) {
+            entry.put("prefetch", false);
+        }
         return entry;
+    }
+
+    private static Object formatSize(long bytes) {
+        String size = ByteSizes.formatSize(bytes);
+        return size.endsWith("B") ? size : (Object) bytes;
     }
 
     public static List<String> listDigests(ModelPolicy model) {

@@ -61,6 +61,27 @@ class PoolFileTest {
     }
 
     @Test
+    void readsAndFormatsCanaryRequestSizeAndPrefetch() {
+        String text = SAMPLE.replace(
+                "max_replicas: 400",
+                "max_request_size: 4MiB\n    prefetch: False\n    canary: {digest: '%s', percent: 2.5}"
+                        .formatted(FIRST_DIGEST));
+        PoolFile pool = PoolFile.parseYaml(text);
+        ModelPolicy model = pool.models().getFirst();
+        assertThat(model.getMaxRequestBytes()).isEqualTo(4 << 20);
+        assertThat(model.getPrefetchDisabled()).isTrue();
+        assertThat(model.getCanaryDigest()).isEqualTo(FIRST_DIGEST);
+        assertThat(model.getCanaryPercent()).isEqualTo(2.5);
+        assertThat(PoolFile.parseYaml(pool.formatYaml())).isEqualTo(pool);
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("'" + FIRST_DIGEST, "'" + SECOND_DIGEST)))
+                .hasMessageContaining("expected one of approved_digests other than active_digest");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("4MiB", "65MiB")))
+                .hasMessageContaining("max_request_size is '65MiB'; expected 1 byte to 64MiB");
+        assertThatThrownBy(() -> PoolFile.parseYaml(text.replace("False", "never")))
+                .hasMessageContaining("prefetch is 'never'; expected one of true, false");
+    }
+
+    @Test
     void fillsInDefaults() {
         assertThat(PoolFile.parseYaml(SAMPLE).models().getLast().toBuilder()
                         .clearApproved()
