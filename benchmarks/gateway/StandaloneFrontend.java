@@ -1,3 +1,4 @@
+import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
@@ -10,9 +11,9 @@ import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
-import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.gateway.InferenceBackend;
-import com.dinvale.modelpool.gateway.InferenceCall;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
@@ -139,24 +140,24 @@ public final class StandaloneFrontend implements InferenceBackend {
     }
 
     @Override
-    public CallHandle startCall(InferenceCall call) {
-        CallHandle handle = new CallHandle() {
+    public CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
+        CallHandle<ByteBuf> handle = new CallHandle<ByteBuf>() {
             @Override
             public void submitInputs(ByteBuf inputs) {
                 inputs.release();
-                call.onResult(DIGEST, OUTPUTS);
+                call.onResult(DIGEST, OUTPUTS, CallTrace.NONE);
             }
 
             @Override
             public void rejectInputs(Failure failure) {
-                call.onFailure(failure);
+                call.onFailure(failure, CallTrace.NONE);
             }
 
             @Override
             public void cancel() {}
         };
         if (call.getModelName().equals("refused")) {
-            call.onFailure(createRefusal());
+            call.onFailure(createRefusal(), CallTrace.NONE);
         } else {
             call.onAdmitted(handle);
         }

@@ -4,10 +4,11 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.GatewayEndpoints;
 import com.dinvale.modelpool.gateway.InferenceBackend;
-import com.dinvale.modelpool.gateway.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
@@ -60,24 +61,24 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     }
 
     @Override
-    public CallHandle startCall(InferenceCall call) {
+    public CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
         lastTimeoutNanos = call.getTimeoutNanos();
         Failure scripted = failure;
         boolean held = holding;
-        CallHandle handle = new CallHandle() {
+        CallHandle<ByteBuf> handle = new CallHandle<ByteBuf>() {
             @Override
             public void submitInputs(ByteBuf inputs) {
                 if (held) {
                     heldCount.incrementAndGet();
                 } else {
-                    call.onResult(DIGEST, inputs);
+                    call.onResult(DIGEST, inputs, CallTrace.NONE);
                 }
                 inputs.release();
             }
 
             @Override
             public void rejectInputs(Failure invalid) {
-                call.onFailure(invalid);
+                call.onFailure(invalid, CallTrace.NONE);
             }
 
             @Override
@@ -89,7 +90,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
         if (scripted == null) {
             call.onAdmitted(handle);
         } else {
-            call.onFailure(scripted);
+            call.onFailure(scripted, CallTrace.NONE);
         }
         return handle;
     }

@@ -2,12 +2,16 @@ package com.dinvale.modelpool.gateway;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.InferenceCall;
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** Admission and routing, as the protocol front ends see them. Confined to the gateway's event loop. */
 public interface InferenceBackend {
-    /** Starts admission. The backend may invoke callbacks of {@code call} before it returns. */
-    CallHandle startCall(InferenceCall call);
+    /** Starts admission. The backend may invoke callbacks of {@code call} before it returns. Returns null only if the call has ended. */
+    @Nullable
+    CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call);
 
     /** Whether the gateway is warmed up, holds its lease and does not drain. */
     boolean isReady();

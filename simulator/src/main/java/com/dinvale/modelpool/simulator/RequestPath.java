@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.*;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import java.util.*;
 
@@ -40,7 +42,7 @@ final class RequestPath implements RouterHost<String> {
         PromiseChecker.Request request =
                 world.checker.startRequest(process, modelName, model == null ? 0 : model.getDeadlineNanos());
         long arrivalNanos = process.getNanos();
-        router.startCall(new Caller<>() {
+        router.startCall(new InferenceCall<>() {
             @Override
             public String getModelName() {
                 return modelName;
@@ -62,17 +64,17 @@ final class RequestPath implements RouterHost<String> {
             }
 
             @Override
-            public void onAdmitted(Call<String> call) {
+            public void onAdmitted(CallHandle<String> call) {
                 call.submitInputs(request.input);
             }
 
             @Override
-            public void onResult(String digest, String outputs) {
+            public void onResult(String digest, String outputs, CallTrace trace) {
                 request.recordResult(digest, outputs);
             }
 
             @Override
-            public void onFailure(Failure failure) {
+            public void onFailure(Failure failure, CallTrace trace) {
                 request.recordReply();
                 if (failure.reason().getOutcome() == Outcome.FALLBACK) {
                     request.recordFallback(failure.message());

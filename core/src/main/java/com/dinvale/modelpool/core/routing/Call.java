@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The states are: awaiting a token, admitted, finished. Only a call that awaits its token can end in an overload,
  * and only an admitted one is dispatched. Every path to finished goes through {@link #finishCall}.
  */
-public final class Call<P> implements TokenCallback {
+public final class Call<P> implements CallHandle<P>, TokenCallback {
     /** Attempts that a worker may have executed; refused ones do not count. */
     static final int MAX_EXECUTIONS = 6;
 
@@ -41,7 +41,7 @@ public final class Call<P> implements TokenCallback {
 
     private final ModelRoute<P> route;
     private final RoutingContext<P> context;
-    private final Caller<P> caller;
+    private final InferenceCall<P> caller;
     private final long timeoutNanos;
     private final List<Attempt<P>> attempts = new ArrayList<>(0);
     private State state = State.AWAITING_TOKEN;
@@ -52,9 +52,11 @@ public final class Call<P> implements TokenCallback {
     private @Nullable Replica<P> failedReplica;
     private int executionCount = 1;
     private int modelFailureCount;
+    private int attemptCount;
+    private String lastWorkerId = "";
     private Reason timeoutReason = Reason.DEADLINE;
 
-    Call(ModelRoute<P> route, Caller<P> caller, String digest) {
+    Call(ModelRoute<P> route, InferenceCall<P> caller, String digest) {
         this.route = route;
         this.caller = caller;
         this.digest = digest;
@@ -98,7 +100,7 @@ public final class Call<P> implements TokenCallback {
         }
     }
 
-    /** Takes ownership of {@code payload} and dispatches it. */
+    @Override
     public void submitInputs(P payload) {
         if (state != State.ADMITTED || inputs != null) {
             context.host.releasePayload(payload);
@@ -116,12 +118,12 @@ public final class Call<P> implements TokenCallback {
         }
     }
 
-    /** Ends the call with {@code failure}, because its tensors are invalid. */
+    @Override
     public void rejectInputs(Failure failure) {
         failCall(failure);
     }
 
-    /** The caller has gone, and gets no further callback. */
+    @Override
     public void cancel() {
         finishCall();
     }
@@ -157,6 +159,8 @@ public final class Call<P> implements TokenCallback {
                     deadlineNanos - Math.min(route.serviceTime.getMeanNanos() * 3 / 4, remainingNanos * 3 / 4);
             Attempt<P> attempt = target.replica().worker.sendDispatch(this, target, inputs, nowNanos, startByNanos);
             attempts.add(attempt);
+            attemptCount++;
+            lastWorkerId = attempt.replica.worker.workerId;
             attempt.onSent(inputBytes);
         }
     }
@@ -181,7 +185,14 @@ public final class Call<P> implements TokenCallback {
             finishCall();
             route.statistics.recordResult(resultDigest, context.scheduler.getNanos() - caller.getArrivalNanos());
             context.demand.markActive(route);
-            caller.onResult(resultDigest, outputs);
+            caller.onResult(
+                    resultDigest,
+                    outputs,
+                    new CallTrace(
+                            attempt.replica.worker.workerId,
+                            attemptCount,
+                            completed.getQueueNanos(),
+                            completed.getServiceNanos()));
         }
     }
 
@@ -290,7 +301,7 @@ public final class Call<P> implements TokenCallback {
     private void failCall(Failure failure) {
         if (finishCall()) {
             route.recordFailure(failure.reason());
-            caller.onFailure(failure);
+            caller.onFailure(failure, new CallTrace(lastWorkerId, attemptCount, 0, 0));
         }
     }
 

@@ -43,7 +43,7 @@ public final class Router<P> {
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */
-    public @Nullable Call<P> startCall(Caller<P> caller) {
+    public @Nullable CallHandle<P> startCall(InferenceCall<P> caller) {
         ModelRoute<P> route = routes.get(caller.getModelName());
         String digest = caller.getModelVersion().toLowerCase(Locale.ROOT);
         Failure failure = checkRequest(caller, route, digest);
@@ -51,7 +51,7 @@ public final class Router<P> {
             if (route != null) {
                 route.statistics.recordFailure(failure.reason());
             }
-            caller.onFailure(failure);
+            caller.onFailure(failure, CallTrace.NONE);
         } else if (route != null) {
             route.recordOffer(context.scheduler.getNanos());
             Call<P> call = new Call<>(route, caller, digest);
@@ -61,7 +61,7 @@ public final class Router<P> {
         return null;
     }
 
-    private @Nullable Failure checkRequest(Caller<P> caller, @Nullable ModelRoute<P> route, String digest) {
+    private @Nullable Failure checkRequest(InferenceCall<P> caller, @Nullable ModelRoute<P> route, String digest) {
         if (draining || !context.host.hasLease()) {
             Reason reason = draining ? Reason.DRAINING : Reason.POLICY_STALE;
             return new Failure(

@@ -5,7 +5,9 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.routing.Call;
-import com.dinvale.modelpool.core.routing.Caller;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
@@ -91,7 +93,7 @@ final class SimulatedGateway implements RouterHost<String> {
     @Override
     public void releasePayload(String payload) {}
 
-    private final class Request implements Caller<String> {
+    private final class Request implements InferenceCall<String> {
         private final String model;
         private final long arrivalNanos;
         private final Consumer<Reply> listener;
@@ -123,17 +125,17 @@ final class SimulatedGateway implements RouterHost<String> {
         }
 
         @Override
-        public void onAdmitted(Call<String> call) {
+        public void onAdmitted(CallHandle<String> call) {
             call.submitInputs("");
         }
 
         @Override
-        public void onResult(String digest, String outputs) {
+        public void onResult(String digest, String outputs, CallTrace trace) {
             sendReply("OK", "");
         }
 
         @Override
-        public void onFailure(Failure failure) {
+        public void onFailure(Failure failure, CallTrace trace) {
             sendReply(failure.reason().name(), failure.message());
         }
 

@@ -97,14 +97,14 @@ final class VirtualPool {
     }
 
     /** A request is its own payload, so a result shows whose it is. */
-    final class Request implements Caller<Request> {
+    final class Request implements InferenceCall<Request> {
         final long arrivalNanos = clock.getNanos();
         final String model;
         final String version;
         final long timeoutNanos;
 
         @Nullable
-        Call<Request> call;
+        CallHandle<Request> call;
 
         @Nullable
         Failure failure;
@@ -152,13 +152,13 @@ final class VirtualPool {
         }
 
         @Override
-        public void onAdmitted(Call<Request> admitted) {
+        public void onAdmitted(CallHandle<Request> admitted) {
             call = admitted;
             admitted.submitInputs(this);
         }
 
         @Override
-        public void onResult(String resultDigest, Request outputs) {
+        public void onResult(String resultDigest, Request outputs, CallTrace trace) {
             if (!equals(outputs)) {
                 throw new AssertionError("the result belongs to another request");
             }
@@ -167,7 +167,7 @@ final class VirtualPool {
         }
 
         @Override
-        public void onFailure(Failure reply) {
+        public void onFailure(Failure reply, CallTrace trace) {
             failure = reply;
             recordReply();
         }

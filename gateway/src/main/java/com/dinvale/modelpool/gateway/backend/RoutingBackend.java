@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.gateway.backend;
 
-import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModels;
@@ -9,14 +8,13 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.routing.Call;
-import com.dinvale.modelpool.core.routing.Caller;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
-import com.dinvale.modelpool.gateway.CallHandle;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.gateway.InferenceBackend;
-import com.dinvale.modelpool.gateway.InferenceCall;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -91,10 +89,8 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
     }
 
     @Override
-    public CallHandle startCall(InferenceCall call) {
-        CallAdapter adapter = new CallAdapter(call);
-        adapter.routed = router.startCall(adapter);
-        return adapter;
+    public @Nullable CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
+        return router.startCall(call);
     }
 
     @Override
@@ -154,74 +150,6 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         @Override
         public void releasePayload(ByteBuf payload) {
             payload.release();
-        }
-    }
-
-    private static final class CallAdapter implements Caller<ByteBuf>, CallHandle {
-        private final InferenceCall call;
-        private @Nullable Call<ByteBuf> routed;
-
-        CallAdapter(InferenceCall call) {
-            this.call = call;
-        }
-
-        @Override
-        public String getModelName() {
-            return call.getModelName();
-        }
-
-        @Override
-        public String getModelVersion() {
-            return call.getModelVersion();
-        }
-
-        @Override
-        public long getArrivalNanos() {
-            return call.getArrivalNanos();
-        }
-
-        @Override
-        public long getTimeoutNanos() {
-            return call.getTimeoutNanos();
-        }
-
-        @Override
-        public void onAdmitted(Call<ByteBuf> admitted) {
-            routed = admitted;
-            call.onAdmitted(this);
-        }
-
-        @Override
-        public void onResult(String digest, ByteBuf outputs) {
-            call.onResult(digest, outputs);
-        }
-
-        @Override
-        public void onFailure(Failure failure) {
-            call.onFailure(failure);
-        }
-
-        @Override
-        public void submitInputs(ByteBuf inputs) {
-            if (routed != null) {
-                routed.submitInputs(inputs);
-            } else {
-                inputs.release();
-            }
-        }
-
-        @Override
-        public void rejectInputs(Failure failure) {
-            if (routed != null) {
-                routed.rejectInputs(failure);
-            }
-        }
-
-        @Override
-        public void cancel() {
-            if (routed != null) {
-                routed.cancel();
-            }
         }
     }
 }

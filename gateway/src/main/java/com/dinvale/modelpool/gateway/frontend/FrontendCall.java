@@ -6,8 +6,9 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.gateway.CallHandle;
-import com.dinvale.modelpool.gateway.InferenceCall;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Admission follows the last byte, so a slow sender holds no token and no slot. Steps on large bodies run on the
  * {@link CodecThreads}; everything else is confined to the event loop.
  */
-abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
+abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
 
@@ -58,7 +59,7 @@ abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
     private String resultDigest = "";
     private long writeStartNanos;
     private String modelName;
-    private @Nullable CallHandle handle;
+    private @Nullable CallHandle<ByteBuf> handle;
     private boolean admitted;
 
     FrontendCall(
@@ -109,7 +110,7 @@ abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
         Failure failure = state.clientKeys.checkAccess(authorization, accessedModel);
         if (failure != null) {
             state.invalidRequestCount++;
-            onFailure(failure);
+            onFailure(failure, CallTrace.NONE);
         }
         return failure == null;
     }
@@ -167,7 +168,7 @@ abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
     }
 
     @Override
-    public final void onAdmitted(CallHandle handle) {
+    public final void onAdmitted(CallHandle<ByteBuf> handle) {
         this.handle = handle;
         admitted = true;
         if (isBufferSmall() && isCritical()) {
@@ -193,7 +194,7 @@ abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
     }
 
     @Override
-    public final void onResult(String digest, ByteBuf outputs) {
+    public final void onResult(String digest, ByteBuf outputs, CallTrace trace) {
         handle = null;
         if (hasReplied() || !reserveOrRefuse(outputs.readableBytes())) {
             return;
@@ -289,11 +290,11 @@ abstract class FrontendCall implements InferenceCall, UnaryOperator<ByteBuf> {
         if (handle != null && !hasReplied()) {
             handle.rejectInputs(failure);
         }
-        onFailure(failure);
+        onFailure(failure, CallTrace.NONE);
     }
 
     @Override
-    public final void onFailure(Failure failure) {
+    public final void onFailure(Failure failure, CallTrace trace) {
         if (hasReplied()) {
             return;
         }

@@ -15,9 +15,10 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
-import com.dinvale.modelpool.gateway.CallHandle;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.InferenceBackend;
-import com.dinvale.modelpool.gateway.InferenceCall;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -134,10 +135,10 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     }
 
     @Override
-    public CallHandle startCall(InferenceCall call) {
+    public CallHandle<ByteBuf> startCall(InferenceCall<ByteBuf> call) {
         lastTimeoutNanos = call.getTimeoutNanos();
         lastVersion = call.getModelVersion();
-        CallHandle handle = new CallHandle() {
+        CallHandle<ByteBuf> handle = new CallHandle<ByteBuf>() {
             private boolean ended;
 
             @Override
@@ -145,7 +146,8 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 Runnable reply = () -> {
                     if (!ended) {
                         ended = true;
-                        call.onResult(DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs);
+                        call.onResult(
+                                DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs, CallTrace.NONE);
                     }
                     inputs.release();
                 };
@@ -160,7 +162,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
             public void rejectInputs(Failure failure) {
                 if (!ended) {
                     ended = true;
-                    call.onFailure(failure);
+                    call.onFailure(failure, CallTrace.NONE);
                 }
             }
 

@@ -8,7 +8,7 @@ import com.dinvale.modelpool.api.Failure;
  *
  * @param <P> payloads: input and output tensors
  */
-public interface Caller<P> {
+public interface InferenceCall<P> {
     String getModelName();
 
     /** Returns the requested digest, or an empty string for any approved one. */
@@ -19,11 +19,11 @@ public interface Caller<P> {
     /** Returns the caller's timeout, counted from arrival, or {@link Long#MAX_VALUE} if it set none. */
     long getTimeoutNanos();
 
-    /** The caller must now, or later, call {@link Call#submitInputs} or {@link Call#rejectInputs}. */
-    void onAdmitted(Call<P> call);
+    /** The caller must now, or later, call {@link CallHandle#submitInputs} or {@link CallHandle#rejectInputs}. */
+    void onAdmitted(CallHandle<P> handle);
 
     /** {@code outputs} is valid only during this call. */
-    void onResult(String digest, P outputs);
+    void onResult(String digest, P outputs, CallTrace trace);
 
-    void onFailure(Failure failure);
+    void onFailure(Failure failure, CallTrace trace);
 }
