@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
@@ -17,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class Gateway {
 
     private final GatewayGroup group;
     private final Address address;
-    private final @Nullable SSLContext tlsContext;
+    private final @Nullable SslContext tlsContext;
     private final AsciiString scheme;
     private final AsciiString authority;
     private final AsciiString[] fixedHeaders;
@@ -62,7 +62,7 @@ final class Gateway {
     private boolean pingPending;
     private boolean silent;
 
-    Gateway(GatewayGroup group, Address address, @Nullable SSLContext tlsContext, @Nullable String clientKey) {
+    Gateway(GatewayGroup group, Address address, @Nullable SslContext tlsContext, @Nullable String clientKey) {
         this.group = group;
         this.address = address;
         this.tlsContext = tlsContext;
@@ -135,7 +135,7 @@ final class Gateway {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tlsContext != null) {
-                            channel.pipeline().addLast(new SslHandler(createEngine(tlsContext)));
+                            channel.pipeline().addLast(new SslHandler(createEngine(tlsContext, channel)));
                         }
                         channel.pipeline().addLast(connection);
                         connections.add(connection);
@@ -171,11 +171,9 @@ final class Gateway {
         return connection;
     }
 
-    private SSLEngine createEngine(SSLContext context) {
-        SSLEngine engine = context.createSSLEngine(address.host(), address.port());
-        engine.setUseClientMode(true);
+    private SSLEngine createEngine(SslContext context, Channel channel) {
+        SSLEngine engine = context.newEngine(channel.alloc(), address.host(), address.port());
         SSLParameters parameters = engine.getSSLParameters();
-        parameters.setApplicationProtocols(new String[] {"h2"});
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         engine.setSSLParameters(parameters);
         return engine;

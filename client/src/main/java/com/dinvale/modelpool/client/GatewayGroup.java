@@ -2,6 +2,7 @@ package com.dinvale.modelpool.client;
 
 import com.dinvale.modelpool.api.Address;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways of a pool and the calls in progress. Confined to the client's event loop. */
@@ -33,7 +33,7 @@ final class GatewayGroup {
         this.retryOverloads = retryOverloads;
     }
 
-    void connect(List<Address> addresses, @Nullable SSLContext tlsContext, @Nullable String clientKey) {
+    void connect(List<Address> addresses, @Nullable SslContext tlsContext, @Nullable String clientKey) {
         addresses.forEach(address -> gateways.add(new Gateway(this, address, tlsContext, clientKey)));
     }
 

@@ -4,7 +4,6 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.api.TrustedAuthorities;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
@@ -66,7 +66,7 @@ public final class ModelPoolClient implements AutoCloseable {
         loop = loopGroup.next();
         callbackExecutor = builder.callbackExecutor;
         gateways = new GatewayGroup(loop, builder.retryOverloads);
-        SSLContext tlsContext = builder.tlsContext;
+        SslContext tlsContext = builder.tlsContext;
         String clientKey = builder.clientKey;
         loop.execute(() -> gateways.connect(builder.addresses, tlsContext, clientKey));
         WireFormat.decodeSamples();
@@ -169,7 +169,7 @@ public final class ModelPoolClient implements AutoCloseable {
     /** The settings of a client. */
     public static final class Builder {
         private final List<Address> addresses;
-        private @Nullable SSLContext tlsContext;
+        private @Nullable SslContext tlsContext;
         private @Nullable String clientKey;
         private boolean retryOverloads = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
@@ -184,11 +184,12 @@ public final class ModelPoolClient implements AutoCloseable {
 
         /** Uses TLS, and trusts the certificate authorities in the PEM file {@code authorityFile}. */
         public Builder useTls(Path authorityFile) {
-            return useTls(TrustedAuthorities.createClientContext(authorityFile));
+            tlsContext = TlsContexts.createContext(authorityFile);
+            return this;
         }
 
         public Builder useTls(SSLContext context) {
-            tlsContext = context;
+            tlsContext = TlsContexts.wrapContext(context);
             return this;
         }
 

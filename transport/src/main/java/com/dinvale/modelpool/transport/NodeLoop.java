@@ -23,8 +23,13 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     private final EventLoop eventLoop;
 
     public NodeLoop(String threadName) {
+        this(threadName, Thread.NORM_PRIORITY);
+    }
+
+    /** {@code threadPriority} takes effect only in a JVM with {@code -XX:ThreadPriorityPolicy=1}. */
+    public NodeLoop(String threadName, int threadPriority) {
         group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(threadName, true), EpollIoHandler.newFactory());
+                1, new DefaultThreadFactory(threadName, true, threadPriority), EpollIoHandler.newFactory());
         eventLoop = group.next();
     }
 

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,23 +22,21 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A node's certificate, key and trusted authorities. New connections use the files as they are now, so replacing them
- * rotates the credentials without a restart. Thread-safe.
+ * A node's certificate, key and trusted authorities. Replacing the files rotates the credentials of new connections
+ * within a second. No method but {@link #reloadChangedFiles} blocks. Thread-safe.
  */
 public final class TlsCredentials {
     public static final String AUTHORITY_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
-    private static final Logger LOG = LoggerFactory.getLogger(TlsCredentials.class);
 
     /** The side of a connection and what it requires of the other. */
     public enum Usage {
@@ -54,41 +53,34 @@ public final class TlsCredentials {
     private record Loaded(Map<Usage, SslContext> contexts, Instant expiry) {}
 
     private final Path directory;
-    private Loaded loaded;
-    private List<Long> loadedTimestamps;
+    private final WatchedFiles<Loaded> files;
 
     TlsCredentials(Path directory) {
         this.directory = directory;
-        loadedTimestamps = readTimestamps();
-        loaded = loadFiles();
+        files = new WatchedFiles<>(
+                "TLS credentials in " + directory,
+                Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
+                        .map(directory::resolve)
+                        .toList(),
+                this::loadFiles);
     }
 
     public Path getDirectory() {
         return directory;
     }
 
-    public synchronized SslHandler createHandler(Usage usage, ByteBufAllocator allocator) {
-        reloadChangedFiles();
-        return Objects.requireNonNull(loaded.contexts().get(usage)).newHandler(allocator);
+    public SslHandler createHandler(Usage usage, ByteBufAllocator allocator) {
+        return Objects.requireNonNull(files.getValue().contexts().get(usage)).newHandler(allocator);
     }
 
     /** Returns when the certificate that new connections get expires. */
-    public synchronized Instant getExpiry() {
-        reloadChangedFiles();
-        return loaded.expiry();
+    public Instant getExpiry() {
+        return files.getValue().expiry();
     }
 
-    private void reloadChangedFiles() {
-        List<Long> timestamps = readTimestamps();
-        if (!timestamps.equals(loadedTimestamps)) {
-            loadedTimestamps = timestamps;
-            try {
-                loaded = loadFiles();
-                LOG.info("reloaded TLS credentials from {}", directory);
-            } catch (InvalidInputException e) {
-                LOG.warn("keeping the previous TLS credentials: {}", e.getMessage());
-            }
-        }
+    /** Applies replaced files now instead of within a second. Blocks on the file system. */
+    public void reloadChangedFiles() {
+        files.reloadChangedFiles();
     }
 
     /** Returns the role in the peer's verified certificate, or null if it presented none. */
@@ -114,13 +106,6 @@ public final class TlsCredentials {
         }
     }
 
-    private List<Long> readTimestamps() {
-        return List.of(
-                getFile(AUTHORITY_FILE).lastModified(),
-                getFile(CERTIFICATE_FILE).lastModified(),
-                getFile(KEY_FILE).lastModified());
-    }
-
     private File getFile(String name) {
         return directory.resolve(name).toFile();
     }
@@ -133,6 +118,7 @@ public final class TlsCredentials {
                 contexts.put(
                         usage,
                         createBuilder(usage, identity.getKey(), identity.getChain())
+                                .sslProvider(selectProvider(identity.getKey()))
                                 .trustManager(getFile(AUTHORITY_FILE))
                                 .build());
             }
@@ -141,6 +127,11 @@ public final class TlsCredentials {
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidInputException("cannot load TLS credentials from " + directory + ": " + e.getMessage(), e);
         }
+    }
+
+    /** BoringSSL needs no JIT warm-up (journal/node-links.md), but Netty offers it only RSA and ECDSA keys. */
+    private static SslProvider selectProvider(PrivateKey key) {
+        return List.of("RSA", "EC").contains(key.getAlgorithm()) ? SslProvider.OPENSSL : SslProvider.JDK;
     }
 
     private static SslContextBuilder createBuilder(Usage usage, PrivateKey key, List<X509Certificate> chain) {

@@ -10,13 +10,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -24,25 +20,26 @@ import java.util.function.Consumer;
 public final class Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 1500;
 
-    /** Name lookups block, so they run here; the thread exists only while there are any. */
-    private static final Executor RESOLVER = new ThreadPoolExecutor(
-            0,
-            1,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("resolver").daemon().factory());
-
     private final NodeLoop loop;
     private final Security security;
+    private final IoLoops ioLoops;
 
     public Transport(NodeLoop loop, Security security) {
+        this(loop, security, new IoLoops(List.of(loop), List.of(loop)));
+    }
+
+    public Transport(NodeLoop loop, Security security, IoLoops ioLoops) {
+        this.ioLoops = ioLoops;
         this.loop = loop;
         this.security = security;
     }
 
     public NodeLoop getLoop() {
         return loop;
+    }
+
+    public IoLoops getIoLoops() {
+        return ioLoops;
     }
 
     public Security getSecurity() {
@@ -97,23 +94,23 @@ public final class Transport {
                     initializer.accept(channel);
                 }));
         CompletableFuture<Channel> result = new CompletableFuture<>();
-        boolean numeric = NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
-        (numeric ? loop : RESOLVER).execute(() -> {
-            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-            if (resolved.isUnresolved()) {
-                loop.execute(() -> result.completeExceptionally(
-                        new OperationFailedException("host '" + address.host() + "' does not resolve")));
-                return;
-            }
-            ChannelFuture connected = bootstrap.connect(resolved);
-            connected.addListener(done -> loop.execute(() -> {
-                if (done.isSuccess()) {
-                    result.complete(connected.channel());
-                } else {
-                    result.completeExceptionally(done.cause());
-                }
-            }));
-        });
+        NameResolver.resolveAddress(address)
+                .whenCompleteAsync(
+                        (resolved, failure) -> {
+                            if (failure != null) {
+                                result.completeExceptionally(failure.getCause());
+                                return;
+                            }
+                            ChannelFuture connected = bootstrap.connect(resolved);
+                            connected.addListener(done -> loop.execute(() -> {
+                                if (done.isSuccess()) {
+                                    result.complete(connected.channel());
+                                } else {
+                                    result.completeExceptionally(done.cause());
+                                }
+                            }));
+                        },
+                        loop);
         return result;
     }
 

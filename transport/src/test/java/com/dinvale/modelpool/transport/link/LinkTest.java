@@ -126,18 +126,25 @@ class LinkTest {
         before.closed.get();
         assertThat(before.opened).isNotDone();
         issue("new", NodeRole.WORKER, "server");
-        assertThat(dial(client, address).opened.get()).isNotNull();
+        Recorder<WorkerMessage, GatewayMessage> after;
+        do {
+            after = dial(client, address);
+            CompletableFuture.anyOf(after.opened, after.closed).get();
+        } while (!after.opened.isDone());
+        assertThat(server.opened.get()).isNotNull();
     }
 
     @Test
     void certificateWithoutItsKeyDoesNotReplaceTheCredentials() throws Exception {
-        Address address = listen(issue("authority", NodeRole.WORKER, "server"));
+        Security worker = issue("authority", NodeRole.WORKER, "server");
+        Address address = listen(worker);
         Security client = issue("authority", NodeRole.GATEWAY, "client");
         issue("authority", NodeRole.WORKER, "next");
         Files.copy(
                 directory.resolve("next/tls.crt"),
                 directory.resolve("server/tls.crt"),
                 StandardCopyOption.REPLACE_EXISTING);
+        worker.getCredentials().reloadChangedFiles();
         assertThat(dial(client, address).opened.get(30, TimeUnit.SECONDS)).isNotNull();
         assertThatThrownBy(() -> new Security(directory.resolve("server"), false))
                 .hasMessageContaining("tls.key is not the key of tls.crt");

@@ -1,0 +1,77 @@
+package com.dinvale.modelpool.transport;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A value that is read from files, and read again within a second after one of them changes. A thread of its own does
+ * that, so {@link #getValue} never waits for a disk. Thread-safe.
+ */
+public final class WatchedFiles<T> {
+    private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
+    private static final Logger LOG = LoggerFactory.getLogger(WatchedFiles.class);
+
+    private final String description;
+    private final List<Path> files;
+    private final Supplier<T> reader;
+    private List<Long> timestamps;
+    private volatile T value;
+
+    /** {@code reader} throws {@link InvalidInputException} for unusable files; later, that keeps the previous value. */
+    public WatchedFiles(String description, List<Path> files, Supplier<T> reader) {
+        this.description = description;
+        this.files = List.copyOf(files);
+        this.reader = reader;
+        timestamps = readTimestamps();
+        value = reader.get();
+        WeakReference<WatchedFiles<T>> reference = new WeakReference<>(this);
+        Thread.ofPlatform().name("file-watcher").daemon().start(() -> pollFiles(reference));
+    }
+
+    public T getValue() {
+        return value;
+    }
+
+    /** Returns when the watched object has been collected. */
+    private static void pollFiles(WeakReference<? extends WatchedFiles<?>> reference) {
+        try {
+            do {
+                Thread.sleep(POLL_PERIOD);
+            } while (reloadIfReachable(reference));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static boolean reloadIfReachable(WeakReference<? extends WatchedFiles<?>> reference) {
+        WatchedFiles<?> watched = reference.get();
+        if (watched != null) {
+            watched.reloadChangedFiles();
+        }
+        return watched != null;
+    }
+
+    /** Blocks on the file system. */
+    public synchronized void reloadChangedFiles() {
+        List<Long> current = readTimestamps();
+        if (!current.equals(timestamps)) {
+            timestamps = current;
+            try {
+                value = reader.get();
+                LOG.info("reloaded {}", description);
+            } catch (InvalidInputException e) {
+                LOG.warn("keeping the previous {}: {}", description, e.getMessage());
+            }
+        }
+    }
+
+    private List<Long> readTimestamps() {
+        return files.stream().map(file -> file.toFile().lastModified()).toList();
+    }
+}
