@@ -11,6 +11,7 @@ import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.JsonEscapeUtil;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,41 @@ import org.slf4j.event.KeyValuePair;
 /** Logs one JSON object per line to standard error: warnings in a client command, and also events in a node. */
 public final class Logging extends ContextAwareBase implements Configurator {
     private static final String NODE_PROPERTY = "node";
+    private static final String APPENDER_NAME = "stderr";
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Adds {@code nodeId} to every line, at the level in {@code MODELPOOL_LOG_LEVEL} (default: info). */
+    /**
+     * Adds {@code nodeId} to every line, at the level in {@code MODELPOOL_LOG_LEVEL} (default: info). From now on, logging
+     * never blocks its caller, so the process must call {@link #flushLines} before it exits.
+     */
     public static void configureNode(String nodeId) {
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         context.putProperty(NODE_PROPERTY, nodeId);
         context.getLogger("com.dinvale.modelpool")
                 .setLevel(Level.toLevel(System.getenv("MODELPOOL_LOG_LEVEL"), Level.INFO));
+        Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        QueueingAppender appender =
+                new QueueingAppender(context.getLogger(Logging.class), root.getAppender(APPENDER_NAME));
+        appender.setName(APPENDER_NAME);
+        appender.setContext(context);
+        appender.start();
+        root.detachAppender(APPENDER_NAME);
+        root.addAppender(appender);
+        // The default handler writes to standard error itself.
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, cause) -> root.error("thread {} failed", thread.getName(), cause));
+    }
+
+    /** Waits until the queued lines are written, but for at most a second. */
+    public static void flushLines() {
+        Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        if (root.getAppender(APPENDER_NAME) instanceof QueueingAppender appender) {
+            try {
+                appender.flushEvents(FLUSH_TIMEOUT);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     @Override
@@ -38,6 +67,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         encoder.start();
         ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
         appender.setContext(context);
+        appender.setName(APPENDER_NAME);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
         appender.start();

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.cli.Logging;
 import com.dinvale.modelpool.launcher.Posix;
+import com.dinvale.modelpool.transport.NameResolver;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.transport.Security;
@@ -66,16 +67,24 @@ abstract class NodeCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws InterruptedException {
+        NameResolver.disableCaching();
         NodeSettings settings = createSettings();
         if (processGroup) {
             Posix.leadProcessGroup();
         }
         Logging.configureNode(id);
-        RunningNode node = startNode(settings);
+        RunningNode node;
+        try {
+            node = startNode(settings);
+        } catch (RuntimeException e) {
+            Logging.flushLines();
+            throw e;
+        }
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> {
                             node.drainAndStop();
+                            Logging.flushLines();
                             Runtime.getRuntime().halt(0);
                         },
                         "drain"));
