@@ -7,9 +7,9 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Byte counts with an optional decimal or binary unit, such as {@code 512MiB} or {@code 10GB}. */
+/** Byte counts with an optional unit, which is binary if it has an i ({@code 512MiB}, {@code 2Gi}) and otherwise decimal. */
 public final class ByteSizes {
-    private static final Pattern SIZE = Pattern.compile("(\\d{1,19}(?:\\.\\d{1,19})?)\\s*(?:([kmgt])(?:(i)b?|b)|b)?");
+    private static final Pattern SIZE = Pattern.compile("(\\d{1,19}(?:\\.\\d{1,19})?)\\s*(?:([kmgt])(i)?)?b?");
     private static final List<String> BINARY_UNITS = List.of("", "KiB", "MiB", "GiB", "TiB");
 
     private ByteSizes() {}

@@ -17,6 +17,7 @@ class UnitsTest {
         "512MiB,536870912",
         "512 mib,536870912",
         "2Gi,2147483648",
+        "2G,2000000000",
         "10GB,10000000000",
         "1.25gb,1250000000",
         "3B,3"
@@ -26,7 +27,7 @@ class UnitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "-1", "512M", "1,5GB", "9999999999TiB"})
+    @ValueSource(strings = {"", "-1", "512X", "5ib", "1,5GB", "9999999999TiB"})
     void rejectsAmbiguousOrImpossibleSizes(String text) {
         assertThatThrownBy(() -> ByteSizes.parseSize(text))
                 .isInstanceOf(InvalidInputException.class)

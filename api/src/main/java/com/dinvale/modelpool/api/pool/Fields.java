@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One mapping of a pool file. Keys may use any letter case, and a null value counts as absent. */
 final class Fields {
+    /** Top-level keys with this prefix are ignored, so that they can hold YAML anchors. */
+    private static final String EXTENSION_PREFIX = "x-";
+
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
@@ -31,6 +34,9 @@ final class Fields {
         }
         entries.forEach((key, value) -> {
             String name = key instanceof String text ? text.toLowerCase(Locale.ROOT) : "";
+            if (path.isEmpty() && name.startsWith(EXTENSION_PREFIX)) {
+                return;
+            }
             if (!allowedKeys.contains(name)) {
                 throw new InvalidInputException(location + " has the unknown key " + describeValue(key)
                         + "; the keys are " + String.join(", ", allowedKeys));

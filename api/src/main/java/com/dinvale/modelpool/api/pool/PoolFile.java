@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.schema.CoreSchema;
 import tools.jackson.core.JacksonException;
@@ -79,9 +82,12 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
                 .setCodePointLimit(MAX_BYTES)
                 .setMaxAliasesForCollections(4 * MAX_MODELS)
                 .build();
-        Object tree;
+        List<Object> documents = new ArrayList<>();
         try {
-            tree = new Load(settings).loadFromInputStream(new ByteArrayInputStream(content));
+            // The library rejects tabs in positions where YAML and JSON allow them, and no valid value contains one.
+            new Load(settings)
+                    .loadAllFromString(decodeText(content).replace('\t', ' '))
+                    .forEach(documents::add);
         } catch (RuntimeException e) {
             // The library also reports bad input with general exceptions, such as NumberFormatException.
             throw new InvalidInputException(
@@ -89,7 +95,22 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
         } catch (StackOverflowError e) {
             throw new InvalidInputException("invalid YAML: collections are nested too deeply", e);
         }
-        return parseTree(tree);
+        documents.removeIf(Objects::isNull);
+        if (documents.size() > 1) {
+            throw new InvalidInputException("the pool file has " + documents.size() + " YAML documents; expected 1");
+        }
+        return parseTree(documents.isEmpty() ? null : documents.getFirst());
+    }
+
+    /** Malformed bytes become U+FFFD, which is harmless in a comment and invalid in every key and value. */
+    private static String decodeText(byte[] content) {
+        try (YamlUnicodeReader reader = new YamlUnicodeReader(new ByteArrayInputStream(content))) {
+            // The first read selects the encoding by the byte order mark.
+            int _ = reader.read(new char[0]);
+            return new String(content, reader.getEncoding());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static PoolFile parseYaml(String text) {

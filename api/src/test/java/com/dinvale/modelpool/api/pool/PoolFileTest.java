@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,26 @@ class PoolFileTest {
     }
 
     @Test
+    void readsTabsExtensionKeysEmptyDocumentsAndLegacyComments() {
+        PoolFile expected = PoolFile.parseYaml(SAMPLE);
+        for (String text : List.of(
+                SAMPLE.replace(": ", ":\t"),
+                SAMPLE.replace("models:\n", "models:\t\n\t\n"),
+                SAMPLE + "---\n",
+                "x-defaults: &defaults {deadline: 180ms}\n" + SAMPLE.replace("deadline: 180ms", "<<: *defaults"),
+                expected.formatJson().replace(",", ",\n\t").replace("{", "{\n\t"))) {
+            assertThat(PoolFile.parseYaml(text)).as(text).isEqualTo(expected);
+        }
+        Charset legacyCharset = Charset.forName("windows-1252");
+        assertThat(PoolFile.parseYaml(
+                        SAMPLE.replace("a comment", "Prüfung – neu").getBytes(legacyCharset)))
+                .isEqualTo(expected);
+        assertThatThrownBy(() ->
+                        PoolFile.parseYaml(SAMPLE.replace("manual", "prüf").getBytes(legacyCharset)))
+                .hasMessageContaining("models[receipt-triage].fallback is 'pr\uFFFDf-review'");
+    }
+
+    @Test
     void emptyApprovedDigestsOverrideTheActiveDigest() {
         ModelPolicy model = PoolFile.parseYaml("models: [{name: a, approved_digests: [], active_digest: '"
                         + FIRST_DIGEST + "', quota: {rate: 3}}]")
@@ -151,7 +172,7 @@ class PoolFileTest {
             180ms             | 180                   | models[receipt-triage].deadline: duration '180' is not a number with a unit
             180ms             | 2h                    | deadline is '2h'; expected 1ms to 1h
             deadline: 180ms   | ""                    | deadline is required for priority critical
-            512MiB            | 512M                  | memory: size '512M'
+            512MiB            | 512X                  | memory: size '512X'
             replicas: 160     | replicas: 1.5         | reserve.replicas is 1.5; expected a whole number from 1
             max_replicas: 400 | max_replicas: 100     | max_replicas is 100; expected at least reserve.replicas, which is 160
             name: small       | name: receipt-triage  | models[1].name is 'receipt-triage', which an earlier model has
