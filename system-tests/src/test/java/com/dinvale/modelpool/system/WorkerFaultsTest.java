@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.ClusterNode;
@@ -132,14 +133,15 @@ class WorkerFaultsTest {
     }
 
     @Test
-    void oversizedModelFailsAloneAndTheIdlePinnedReplicaKeepsItsProcess() {
+    void oversizedModelIsRefusedAndTheIdlePinnedReplicaKeepsItsProcess() {
         ProcessHandle pinned = listModelProcesses().getFirst();
         String oversized = cluster.pushModel(new SyntheticArtifact(1, 0, "wait", "oversized", 96 << 20));
-        cluster.applyPool(POOL.formatted(digest) + """
+        String pool = POOL.formatted(digest) + """
                   - {name: oversized, approved_digests: [%s], memory: 1MiB, quota: {rate: 10}, reserve: {replicas: 2}}
-                """.formatted(oversized));
+                """.formatted(oversized);
 
-        TestCluster.waitUntil("both workers to stop the model", () -> countFailures("memory_exceeded") >= 2);
+        assertThatThrownBy(() -> cluster.applyPool(pool))
+                .hasMessageContaining("models[oversized].memory is 1048576 bytes; expected at least 100663296 bytes");
         assertThat(cluster.findReadyWorkers("oversized")).isEmpty();
         assertResult(cluster.sendInference("gateway-0", "pinned", "after"), "after");
         assertThat(listModelProcesses()).contains(pinned);

@@ -118,6 +118,7 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
                         + ", which is not in the store; upload it with 'modelpool push'");
             }
             resolved.addApproved(artifact);
+            checkMemory(model, artifact, current);
             largestBytes = Math.max(largestBytes, artifact.getSizeBytes());
         }
         if (model.getMemoryDerived()) {
@@ -132,5 +133,18 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
             resolved.setPreviousDigest(digests.contains(previous) ? previous : "");
         }
         return resolved.build();
+    }
+
+    /** Only a new digest or a changed {@code memory} is checked, so that a revocation is never refused. */
+    private static void checkMemory(ModelPolicy model, ApprovedArtifact artifact, PolicySnapshot current) {
+        ModelPolicy before = current.findModel(model.getName());
+        boolean unchanged = before != null
+                && before.getMemoryBytes() == model.getMemoryBytes()
+                && before.getApprovedList().contains(artifact);
+        if (!unchanged && !model.getMemoryDerived() && model.getMemoryBytes() < artifact.getSizeBytes()) {
+            throw new ChangeRefusedException("models[" + model.getName() + "].memory is " + model.getMemoryBytes()
+                    + " bytes; expected at least " + artifact.getSizeBytes() + " bytes, the size of "
+                    + artifact.getDigest() + " (a number without a unit, such as MiB, counts bytes)");
+        }
     }
 }

@@ -119,6 +119,16 @@ class PoolChangeTest {
     }
 
     @Test
+    void memoryMustHoldEveryApprovedArtifact() {
+        String sized = TRIAGE.replace("quota", "memory: 100, quota");
+        assertThatThrownBy(() -> applyModels(sized.replace("100", "99")))
+                .hasMessageContaining("models[triage].memory is 99 bytes; expected at least 100 bytes");
+        applyModels(sized);
+        assertThatThrownBy(() -> applyModels(sized.replace("[$A]", "[$A, $B], active_digest: $A")))
+                .hasMessageContaining("expected at least 300 bytes, the size of " + DIGEST_B);
+    }
+
+    @Test
     void newDigestMustBeInTheStore() {
         store = Map.of();
         assertThatThrownBy(() -> applyModels(TRIAGE))
