@@ -5,11 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One model's quota at one gateway: its bucket, which holds the own share, less what is lent, plus what is borrowed. */
 final class ModelQuota {
+    /** Duplicates may use this fraction of a bucket's capacity, and of a critical model's quota beyond that. */
+    private static final double SPARE_FRACTION = 0.25;
+
     private final QuotaManager manager;
     private final TokenBucket bucket = new TokenBucket();
 
     /** For a critical model: the whole quota, which is this gateway's only limit while contact is lost. */
     private final TokenBucket ceiling = new TokenBucket();
+
+    /** For a critical model: limits the duplicates that are admitted without a token, since any caller can mark one. */
+    private final TokenBucket duplicates = new TokenBucket();
 
     private final TokenBorrower borrower;
     private final AggregatorElection election;
@@ -38,6 +44,7 @@ final class ModelQuota {
         localDemand.setPolicy(policy);
         updateShare(nowNanos);
         ceiling.addTokens(getBurst(), nowNanos);
+        duplicates.addTokens(getBurst(), nowNanos);
         bucket.addTokens(startFull ? getBurst() : 0, nowNanos);
     }
 
@@ -109,7 +116,7 @@ final class ModelQuota {
             }
             grantToken(callback, nowNanos);
         } else if (isCritical() && manager.isDegraded(nowNanos)) {
-            grantToken(callback, nowNanos);
+            grantOverdraft(callback, nowNanos);
         } else if (aggregate == null
                 ? manager.getSessions().isEmpty()
                 : direct && aggregate.hasAllShares() && !borrower.hasWaiters()) {
@@ -125,11 +132,27 @@ final class ModelQuota {
         }
     }
 
+    void acquireSpareToken(TokenCallback callback, long nowNanos) {
+        if (bucket.getTokens(nowNanos) >= Math.max(1, bucket.getCapacity() * (1 - SPARE_FRACTION))) {
+            bucket.takeTokens(1, nowNanos);
+            callback.onTokenGranted();
+        } else if (isCritical() && duplicates.takeTokens(1, nowNanos) == 1) {
+            callback.onQuotaOverdrawn();
+        } else {
+            denyToken(callback, Long.MAX_VALUE);
+        }
+    }
+
     void grantToken(TokenCallback callback, long nowNanos) {
         if (isCritical()) {
             ceiling.takeTokens(1, nowNanos);
         }
         callback.onTokenGranted();
+    }
+
+    void grantOverdraft(TokenCallback callback, long nowNanos) {
+        ceiling.takeTokens(1, nowNanos);
+        callback.onQuotaOverdrawn();
     }
 
     /** A bucket with a small share overestimates the wait, so the estimate is limited to one token of the whole quota. */
@@ -316,6 +339,7 @@ final class ModelQuota {
         share = manager.getOwnShare() * (loan == null ? 1 : 1 - loan.getLentFraction())
                 + (aggregate == null ? 0 : aggregate.getBorrowedShare());
         ceiling.setLimits(policy.getQuotaRate(), getBurst(), nowNanos);
+        duplicates.setLimits(policy.getQuotaRate() * SPARE_FRACTION, getBurst(), nowNanos);
         updateCapacity(nowNanos);
     }
 

@@ -97,6 +97,20 @@ public final class QuotaManager {
         }
     }
 
+    /**
+     * Admits a hedge or failover of a request that another gateway may have admitted, without taking a token that a first
+     * attempt needs. Calls back during this call.
+     */
+    public void acquireSpareToken(String modelName, TokenCallback callback) {
+        long nowNanos = expireShares();
+        ModelQuota model = models.get(modelName);
+        if (model == null) {
+            callback.onTokenDenied(QuotaTiming.CONTACT_NANOS);
+        } else {
+            model.acquireSpareToken(callback, nowNanos);
+        }
+    }
+
     public boolean hasStarted(long nowNanos) {
         return nowNanos >= shareStartNanos + ANNOUNCEMENT_NANOS;
     }

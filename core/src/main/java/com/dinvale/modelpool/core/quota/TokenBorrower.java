@@ -54,6 +54,10 @@ final class TokenBorrower {
     private boolean unsettled;
 
     private int debtCount;
+
+    /** {@link #debtCount} and the debt of requests that have no reply. */
+    private int unconfirmedDebtCount;
+
     private int refusedCount;
     private long emptyUntilNanos;
     private long overloadedUntilNanos;
@@ -96,13 +100,18 @@ final class TokenBorrower {
     void acquireToken(TokenCallback callback, long nowNanos) {
         boolean granted = takeToken(nowNanos);
         boolean refused = !granted && (nowNanos < emptyUntilNanos || nowNanos < overloadedUntilNanos);
+        boolean overdrawn = false;
         if (!granted && !refused && model.isCritical()) {
             granted = true;
             debtCount++;
+            // A reachable aggregator confirms the debt before it exceeds what the quota yields in that time.
+            unconfirmedDebtCount++;
+            overdrawn = unconfirmedDebtCount > 1 + model.getPolicy().getQuotaRate() * getRefillNanos() / 1e9;
             if (isReplyOverdue(nowNanos)) {
                 // The stalled aggregator's bucket overflows meanwhile, so charging this debt would refuse later
                 // requests.
                 debtCount = 0;
+                overdrawn = true;
                 manager.markDegraded(nowNanos);
             }
         } else if (!granted && !refused) {
@@ -120,7 +129,9 @@ final class TokenBorrower {
         }
         refusedCount += refused && refusedCount < MAX_WAITERS ? 1 : 0;
         scheduleRequest(nowNanos);
-        if (granted) {
+        if (overdrawn) {
+            model.grantOverdraft(callback, nowNanos);
+        } else if (granted) {
             model.grantToken(callback, nowNanos);
         } else if (refused) {
             model.denyToken(callback, Long.MAX_VALUE);
@@ -288,6 +299,7 @@ final class TokenBorrower {
             return;
         }
         requestId = 0;
+        unconfirmedDebtCount = debtCount;
         tokenCount = Math.max(0, tokenCount - reply.getExpiredCount()) + reply.getGrantedCount();
         tokenExpiryNanos = requestNanos + QuotaTiming.TOKEN_NANOS;
         unsettled |= reply.getGrantedCount() > 0;

@@ -4,6 +4,14 @@ package com.dinvale.modelpool.core.quota;
 public interface TokenCallback {
     void onTokenGranted();
 
+    /**
+     * Admits a critical request although no token is known to cover it, because this gateway cannot reach the others'
+     * shares. The request may use only the model's own exclusive slots.
+     */
+    default void onQuotaOverdrawn() {
+        onTokenGranted();
+    }
+
     /** {@code retryAfterNanos} estimates when a token will be available, without jitter. */
     void onTokenDenied(long retryAfterNanos);
 }

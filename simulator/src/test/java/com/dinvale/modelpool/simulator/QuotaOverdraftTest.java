@@ -1,0 +1,103 @@
+package com.dinvale.modelpool.simulator;
+
+import static com.dinvale.modelpool.simulator.World.MILLISECOND;
+import static com.dinvale.modelpool.simulator.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.quota.TokenCallback;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Admissions without a token: critical requests at gateways that are cut off, and duplicates. */
+class QuotaOverdraftTest {
+    private static final String MODEL = "model";
+    private static final int RATE = 100;
+    private static final int BURST = 50;
+
+    private final World world = new World(1, PlantedBug.NONE, null);
+
+    private static final class Decisions implements TokenCallback {
+        int grantedCount;
+        int overdrawnCount;
+        int deniedCount;
+
+        @Override
+        public void onTokenGranted() {
+            grantedCount++;
+        }
+
+        @Override
+        public void onQuotaOverdrawn() {
+            overdrawnCount++;
+        }
+
+        @Override
+        public void onTokenDenied(long retryAfterNanos) {
+            deniedCount++;
+        }
+    }
+
+    private void startPool(Priority priority) {
+        world.startGateways(5, 300_000);
+        Operator operator = new Operator(world);
+        operator.applyPool(List.of(
+                operator.createModel(MODEL, RATE, BURST).setPriority(priority).build()));
+        world.time.advanceBy(4 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 1500})
+    void isolatedGatewaysMarkWhatExceedsTheQuotaAsOverdrawn(int isolatedMillis) {
+        startPool(Priority.CRITICAL);
+        for (GatewayNode first : world.gateways) {
+            world.gateways.forEach(second -> world.network.changeBlock(first, second, 1));
+        }
+        world.time.advanceBy(isolatedMillis * MILLISECOND);
+        Decisions decisions = new Decisions();
+        for (int millis = 0; millis < 2000; millis++) {
+            world.gateways.forEach(gateway -> gateway.getQuotas().acquireToken(MODEL, decisions));
+            world.time.advanceBy(MILLISECOND);
+        }
+
+        // Each gateway may have one request in debt when it notices the isolation.
+        assertThat(decisions.grantedCount).isBetween(BURST, 2 * RATE + BURST + world.gateways.size());
+        assertThat(decisions.overdrawnCount).isGreaterThan(2 * RATE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CRITICAL", "BULK"})
+    void floodOfDuplicatesRefusesNoFirstAttemptWithinTheQuota(Priority priority) {
+        startPool(priority);
+        Decisions firstAttempts = new Decisions();
+        Decisions duplicates = new Decisions();
+        for (int millis = 0; millis < 20_000; millis++) {
+            world.selectRandom(world.gateways).getQuotas().acquireSpareToken(MODEL, duplicates);
+            if (millis % 12 == 0) {
+                world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, firstAttempts);
+            }
+            world.time.advanceBy(MILLISECOND);
+        }
+
+        assertThat(firstAttempts.deniedCount).isZero();
+        assertThat(duplicates.grantedCount).isPositive();
+        assertThat(firstAttempts.grantedCount + duplicates.grantedCount).isLessThanOrEqualTo(20 * RATE + BURST);
+        assertThat(duplicates.overdrawnCount > 0).isEqualTo(priority == Priority.CRITICAL);
+    }
+
+    @Test
+    void criticalModelWithinItsQuotaIsRarelyOverdrawnWithoutFaults() {
+        startPool(Priority.CRITICAL);
+        Decisions decisions = new Decisions();
+        for (int index = 0; index < 10_000; index++) {
+            world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, decisions);
+            world.time.advanceBy((long) (world.random.nextExponential() / (0.83 * RATE) * SECOND));
+        }
+
+        assertThat(decisions.deniedCount).isZero();
+        assertThat(decisions.overdrawnCount).isLessThan(100);
+    }
+}
