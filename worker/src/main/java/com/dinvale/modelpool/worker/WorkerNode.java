@@ -107,6 +107,9 @@ public final class WorkerNode implements RunningNode {
                 .setSlotCount(settings.slotCount())
                 .setMemoryBytes(settings.memoryBytes())
                 .setMachineId(MachineId.readMachineId())
+                .setMachineCpuCount(Runtime.getRuntime().availableProcessors())
+                .setCacheBytes(
+                        settings.transfer().cacheEnabled() ? settings.transfer().cacheBytes() : 0)
                 .setMaxModels(settings.maxModels())
                 .build();
         LeaderSession session = new LeaderSession();

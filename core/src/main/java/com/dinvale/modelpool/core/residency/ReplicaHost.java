@@ -29,6 +29,9 @@ public interface ReplicaHost<P> {
 
     /** The progress of an {@link Instance}. After {@code stopProcess}, only {@link #onExited} has an effect. */
     interface Events {
+        /** The process has started, and waits for its artifact. {@link #onLoading} implies it. */
+        default void onStarted() {}
+
         /** The verified artifact has been handed to the process. */
         void onLoading();
 

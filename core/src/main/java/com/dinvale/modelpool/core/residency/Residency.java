@@ -86,9 +86,9 @@ final class Residency<P> {
         replicas.values().forEach(Replica::drain);
     }
 
-    List<ReplicaStatus> listReplicas(boolean withSignatures) {
+    List<ReplicaStatus> listReplicas(boolean forLeader) {
         return replicas.values().stream()
-                .map(replica -> replica.createStatus(withSignatures))
+                .map(replica -> replica.createStatus(forLeader))
                 .toList();
     }
 
@@ -111,8 +111,6 @@ final class Residency<P> {
             if (model == null || policy.findApproval(model.getName(), replica.key.digest()) == null) {
                 replica.drain();
                 slots.refuseQueued(replica.slotReplica, Refused.Cause.NOT_APPROVED);
-            } else if (!model.getRuntime().equals(replica.runtime)) {
-                replica.drain();
             } else {
                 slots.setPriority(replica.slotReplica, model.getPriority());
                 replica.instance.updateModel(model);
@@ -161,14 +159,13 @@ final class Residency<P> {
         }
         String violation = findReserveViolation(desired, model);
         if (replica == null || replica.state == ReplicaState.DRAINING) {
-            boolean resumable = replica != null && !replica.stopped && replica.loadNanos > 0;
-            long memoryBytes = replica != null && resumable ? replica.memoryBytes : model.getMemoryBytes();
-            violation = violation != null ? violation : findCapacityViolation(memoryBytes);
+            model = overrideVersion(model, desired);
+            violation = violation != null ? violation : findCapacityViolation(model.getMemoryBytes());
             if (violation != null) {
                 rejectReplica(desired, violation);
                 return;
             }
-            if (replica != null && resumable && replica.runtime.equals(model.getRuntime())) {
+            if (replica != null && replica.canResume(model)) {
                 replica.startServing(replica.slotReplica.getServiceNanos());
             } else {
                 if (replica != null) {
@@ -183,6 +180,15 @@ final class Residency<P> {
         }
         replica.replicaClass = desired.getReplicaClass();
         slots.setReserve(replica.slotReplica, desired.getExclusiveSlots(), desired.getReservedShare());
+    }
+
+    private static ModelPolicy overrideVersion(ModelPolicy model, DesiredReplica desired) {
+        return desired.getMemoryBytes() <= 0
+                ? model
+                : model.toBuilder()
+                        .setRuntime(desired.getRuntime())
+                        .setMemoryBytes(desired.getMemoryBytes())
+                        .build();
     }
 
     private @Nullable String findReserveViolation(DesiredReplica desired, ModelPolicy model) {
@@ -264,6 +270,7 @@ final class Residency<P> {
         long loadNanos;
         long listedServiceNanos;
         boolean started;
+        boolean processRunning;
         boolean stopped;
 
         Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass) {
@@ -276,7 +283,14 @@ final class Residency<P> {
                     key.model(), key.digest(), model.getPriority(), instance, () -> stop("the replica was evicted"));
         }
 
-        ReplicaStatus createStatus(boolean withSignature) {
+        boolean canResume(ModelPolicy model) {
+            return !stopped
+                    && loadNanos > 0
+                    && runtime.equals(model.getRuntime())
+                    && memoryBytes == model.getMemoryBytes();
+        }
+
+        ReplicaStatus createStatus(boolean forLeader) {
             ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                     .setModel(key.model())
                     .setDigest(key.digest())
@@ -287,7 +301,10 @@ final class Residency<P> {
                     .setMemoryBytes(memoryBytes)
                     .setLoadNanos(loadNanos)
                     .setServiceNanos(listedServiceNanos);
-            return (withSignature && loadNanos > 0 ? status.setSignature(signature) : status).build();
+            if (forLeader) {
+                status.setRuntime(runtime).setStarting(state == ReplicaState.FETCHING && !processRunning);
+            }
+            return (loadNanos > 0 ? status.setSignature(signature) : status).build();
         }
 
         void startServing(long serviceNanos) {
@@ -309,6 +326,12 @@ final class Residency<P> {
                 instance.stopProcess();
                 slots.removeReplica(slotReplica, errorMessage);
             }
+        }
+
+        @Override
+        public void onStarted() {
+            processRunning = true;
+            listener.onChanged();
         }
 
         @Override

@@ -95,7 +95,7 @@ public final class WorkerCore<P> {
     }
 
     public List<ReplicaStatus> listReplicas() {
-        return residency.listReplicas(false);
+        return residency.listReplicas(true);
     }
 
     /** Returns the memory of the model processes that have been started and have not exited. */
@@ -183,7 +183,7 @@ public final class WorkerCore<P> {
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setSlotCount(spec.getSlotCount())
-                .addAllReplicas(residency.listReplicas(true))
+                .addAllReplicas(residency.listReplicas(false))
                 .build());
     }
 
