@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +21,16 @@ public final class Commands {
 
     private Commands() {}
 
-    public static HistoryEntry.Builder createHistoryEntry(String author, String summary) {
+    public static HistoryEntry.Builder createHistoryEntry(Author author, String summary) {
         return HistoryEntry.newBuilder()
                 .setTimeMillis(System.currentTimeMillis())
-                .setAuthor(author)
+                .setAuthor(author.name())
                 .setSummary(abbreviateLine(summary));
     }
 
     /** Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. */
     public static StateCommand.@Nullable Builder createPolicyChange(
-            PolicySnapshot current, Policy changed, String author, String summary) {
+            PolicySnapshot current, Policy changed, Author author, String summary) {
         Policy next = changed.toBuilder()
                 .setClusterId(current.getPolicy().getClusterId())
                 .setRevision(current.getRevision() + 1)

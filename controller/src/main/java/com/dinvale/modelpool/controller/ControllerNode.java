@@ -15,6 +15,7 @@ import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.placement.PlacementMetrics;
 import com.dinvale.modelpool.controller.placement.PlacementService;
+import com.dinvale.modelpool.controller.placement.WorkerDirectoryService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
@@ -146,8 +147,10 @@ public final class ControllerNode implements RunningNode {
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
         TrackerService tracker = new TrackerService(next);
-        PlacementService placement = new PlacementService(next, tracker::getCachingWorkers, placementMetrics);
-        next.startServices(new FenceService(next), List.of(tracker, placement));
+        WorkerDirectoryService directory = new WorkerDirectoryService(next, loop);
+        PlacementService placement =
+                new PlacementService(next, tracker::getCachingWorkers, directory, placementMetrics);
+        next.startServices(new FenceService(next), List.of(tracker, directory, placement));
         PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();

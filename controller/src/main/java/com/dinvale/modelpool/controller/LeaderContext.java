@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.core.policy.Author;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -28,7 +29,7 @@ public interface LeaderContext {
      * Commits {@code change} of the newest policy as the next revision; changes are serialized. The future does not
      * wait for the fence. If {@code change} returns its argument, nothing is written; if it throws, the future fails.
      */
-    CompletableFuture<PolicySnapshot> updatePolicy(String author, String summary, UnaryOperator<Policy> change);
+    CompletableFuture<PolicySnapshot> updatePolicy(Author author, String summary, UnaryOperator<Policy> change);
 
     /** Returns the newest revision that revoked a digest or a client key, or changed the set of gateways. */
     long getLastRevokingRevision();

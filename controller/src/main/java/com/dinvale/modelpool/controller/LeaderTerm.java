@@ -10,6 +10,7 @@ import com.dinvale.modelpool.controller.admin.RouteTable;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.util.ArrayList;
@@ -132,22 +133,23 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         if (queuedWriteCount >= MAX_QUEUED_WRITES) {
             return CompletableFuture.failedFuture(
                     new AdminException(503, MAX_QUEUED_WRITES + " changes are already waiting; this one was not made"));
         }
         queuedWriteCount++;
-        CompletableFuture<ReplicatedState> write = lastWrite.thenComposeAsync(_ -> runWrite(decision), loop);
+        CompletableFuture<ReplicatedState> write = lastWrite.thenComposeAsync(_ -> runWrite(author, decision), loop);
         lastWrite = write.handle((_, _) -> queuedWriteCount--);
         return write;
     }
 
     private CompletableFuture<ReplicatedState> runWrite(
-            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         if (closed) {
             throw createEndedFailure();
         }
+        author.checkToken(state);
         StateCommand.Builder command = decision.apply(state);
         if (command == null) {
             return CompletableFuture.completedFuture(state);
@@ -213,9 +215,11 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     }
 
     @Override
-    public CompletableFuture<PolicySnapshot> updatePolicy(String author, String summary, UnaryOperator<Policy> change) {
-        return commitChange(newest -> Commands.createPolicyChange(
-                        newest.policy(), change.apply(newest.policy().getPolicy()), author, summary))
+    public CompletableFuture<PolicySnapshot> updatePolicy(Author author, String summary, UnaryOperator<Policy> change) {
+        return commitChange(
+                        author,
+                        newest -> Commands.createPolicyChange(
+                                newest.policy(), change.apply(newest.policy().getPolicy()), author, summary))
                 .thenApply(ReplicatedState::policy);
     }
 
@@ -231,9 +235,11 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<Void> commitFencedRevision(long revision) {
-        return commitChange(newest -> newest.message().getFencedRevision() >= revision
-                        ? null
-                        : StateCommand.newBuilder().setFencedRevision(revision))
+        return commitChange(
+                        Author.SYSTEM,
+                        newest -> newest.message().getFencedRevision() >= revision
+                                ? null
+                                : StateCommand.newBuilder().setFencedRevision(revision))
                 .thenAccept(_ -> {});
     }
 }

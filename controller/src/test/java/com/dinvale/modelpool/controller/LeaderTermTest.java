@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -11,9 +12,11 @@ import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
@@ -26,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The outcome of a write whose term ends after the entry is applied, but before the loop handles the reply. */
+/** Writes that overlap the end of their term, or the revocation of their token. */
 @Timeout(90)
 class LeaderTermTest {
     private final NodeLoop loop = new NodeLoop("controller");
@@ -45,7 +48,7 @@ class LeaderTermTest {
         supervisor.start();
         new EpochOperations(supervisor)
                 .bootstrapCluster(
-                        Commands.createHistoryEntry("test", "bootstrap").build());
+                        Commands.createHistoryEntry(Author.ROOT, "bootstrap").build());
         member = supervisor.findMember();
         waitUntil(() -> member.getLeadingTerm() != 0);
         term = new LeaderTerm(
@@ -80,8 +83,37 @@ class LeaderTermTest {
         assertThatThrownBy(write::join).hasMessageContaining("only is no longer the leader");
     }
 
+    @Test
+    void changeThatWaitsBehindTheRevocationOfItsTokenFails() {
+        Author author = new Author("ada", ByteString.copyFromUtf8("first"));
+        commitCommand(Author.ROOT, addToken(author.name(), author.tokenSha256()))
+                .join();
+
+        // A new token of the same name does not help the old one.
+        commitCommand(
+                Author.ROOT,
+                addToken(author.name(), ByteString.copyFromUtf8("second")).addRemovedTokens(author.name()));
+        CompletableFuture<?> write =
+                commitCommand(author, StateCommand.newBuilder().setFencedRevision(1));
+
+        assertThatThrownBy(write::join).hasCauseInstanceOf(Author.RevokedException.class);
+        assertThat(member.getState().message().getFencedRevision()).isZero();
+    }
+
+    private static StateCommand.Builder addToken(String name, ByteString tokenSha256) {
+        return StateCommand.newBuilder()
+                .addAddedTokens(AdminToken.newBuilder()
+                        .setName(name)
+                        .setTokenSha256(tokenSha256)
+                        .setMayChange(true));
+    }
+
+    private CompletableFuture<ReplicatedState> commitCommand(Author author, StateCommand.Builder command) {
+        return loop.callAndWait(() -> term.commitChange(author, _ -> command));
+    }
+
     private CompletableFuture<ReplicatedState> commitAndEndTerm(StateCommand.Builder command) {
-        return loop.callAndWait(() -> term.commitChange(previous -> {
+        return loop.callAndWait(() -> term.commitChange(Author.ROOT, previous -> {
             // Queued before the reply, which therefore waits for the end of the term.
             loop.execute(() -> {
                 waitUntil(() -> !member.getState().equals(previous));

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.launcher.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +47,15 @@ final class ControllerFixture implements AutoCloseable {
             return reply.get().status() != 503;
         });
         return reply.get().requireSuccess();
+    }
+
+    /** Returns {@code node} with another value for an option of its command. */
+    static ClusterNode replaceOption(ClusterNode node, String option, String value) {
+        List<String> command = new ArrayList<>(node.command());
+        assertThat(command).contains(option);
+        command.set(command.indexOf(option) + 1, value);
+        return new ClusterNode(
+                node.id(), node.role(), 0, command, node.dataDir(), null, node.grpc(), node.http(), node.logFile());
     }
 
     List<String> getIds() {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.core.policy.Author;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
@@ -12,12 +13,12 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * An authenticated call of the admin API, on the leader.
  *
- * @param author the name of the caller's token
+ * @param author the holder of the call's token
  * @param parameters the query parameters, and the variables of the route's pattern
  * @param ifMatch the {@code If-Match} header; empty if there is none
  * @param body a heap buffer
  */
-public record AdminRequest(String author, Map<String, String> parameters, String ifMatch, ByteBuffer body) {
+public record AdminRequest(Author author, Map<String, String> parameters, String ifMatch, ByteBuffer body) {
     public @Nullable String findParameter(String name) {
         return parameters.get(name);
     }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
@@ -121,7 +122,7 @@ public final class AdminServer implements HttpHandler {
 
     /** Without a quorum a named token may be stale, so it is not enough to replace the cluster's state. */
     private ForwardedReply runLocalRoute(ForwardedCall call) {
-        String author = LeaderEndpoint.authorizeCall(call, findLocalState());
+        Author author = LeaderEndpoint.authorizeCall(call, findLocalState());
         if (!call.getRootToken() && !call.getMethod().equals("GET")) {
             throw new AdminException(403, "this call needs the token of the controller's --admin-token-file");
         }

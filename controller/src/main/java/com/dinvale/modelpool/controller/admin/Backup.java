@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  */
 record Backup(long epoch, ReplicatedState state) {
     Map<String, Object> formatTree() {
-        byte[] bytes = state.message().toByteArray();
+        byte[] bytes = state.message().toBuilder().clearWorkers().build().toByteArray();
         Map<String, Object> tree = new LinkedHashMap<>();
         tree.put("format_version", ReplicatedState.FORMAT_VERSION);
         tree.put("cluster_id", state.policy().getPolicy().getClusterId());

@@ -9,8 +9,8 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.Commands;
 import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
-import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,11 +62,11 @@ public final class CredentialRoutes {
             throw new InvalidInputException(
                     "role is " + describeValue(body.path("role")) + "; expected view or change");
         }
-        if (name.equals(RootToken.NAME) || name.equals(ReplicatedState.SYSTEM_AUTHOR)) {
+        if (name.equals(Author.ROOT.name()) || name.equals(Author.SYSTEM.name())) {
             throw new ChangeRefusedException("the name '" + name + "' is reserved for an author in the history");
         }
         String secret = SecretFiles.generateToken();
-        return writer.commitChange(state -> {
+        return writer.commitChange(request.author(), state -> {
                     checkNewName(
                             "token",
                             name,
@@ -86,7 +86,7 @@ public final class CredentialRoutes {
 
     private CompletableFuture<?> revokeToken(AdminRequest request) {
         String name = request.getParameter("name");
-        return writer.commitChange(state -> {
+        return writer.commitChange(request.author(), state -> {
                     if (state.message().getAdminTokensList().stream()
                             .noneMatch(token -> token.getName().equals(name))) {
                         throw new AdminException(404, "there is no token '" + name + "'");
@@ -150,8 +150,10 @@ public final class CredentialRoutes {
     }
 
     private CompletableFuture<Long> changeKeys(AdminRequest request, String summary, UnaryOperator<Policy> change) {
-        return writer.commitChange(state -> Commands.createPolicyChange(
-                        state.policy(), change.apply(state.policy().getPolicy()), request.author(), summary))
+        return writer.commitChange(
+                        request.author(),
+                        state -> Commands.createPolicyChange(
+                                state.policy(), change.apply(state.policy().getPolicy()), request.author(), summary))
                 .thenCompose(state -> writer.awaitAcknowledgement(state.policy().getRevision())
                         .thenApply(_ -> state.policy().getRevision()));
     }

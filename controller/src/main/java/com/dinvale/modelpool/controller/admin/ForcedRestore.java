@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.Commands;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
@@ -48,7 +49,7 @@ record ForcedRestore(
         }
         return ReplicatedState.parseState(ReplicatedState.createInitial(
                 gatewayPolicies.keySet().iterator().next(),
-                Commands.createHistoryEntry(RootToken.NAME, "begin a new history, because no log survives")
+                Commands.createHistoryEntry(Author.ROOT, "begin a new history, because no log survives")
                         .build()));
     }
 
@@ -60,7 +61,7 @@ record ForcedRestore(
         return stored.applyCommand(StateCommand.newBuilder()
                 .setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
                 .setHistory(Commands.createHistoryEntry(
-                        RootToken.NAME, "recover revision " + policy.getRevision() + " from the running gateways"))
+                        Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"))
                 .build());
     }
 
@@ -79,7 +80,7 @@ record ForcedRestore(
                         .clearModels()
                         .addAllModels(restored.getModelsList())
                         .build(),
-                RootToken.NAME,
+                Author.ROOT,
                 "restore the models of revision " + restored.getRevision());
         return command == null ? newest : newest.applyCommand(command.build());
     }

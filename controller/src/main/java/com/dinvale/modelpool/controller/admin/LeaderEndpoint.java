@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.google.protobuf.ByteString;
@@ -60,10 +61,10 @@ public final class LeaderEndpoint {
                 .exceptionally(Replies::convertFailure);
     }
 
-    /** Returns the name of the call's token, or throws. */
-    static String authorizeCall(ForwardedCall call, @Nullable ReplicatedState state) {
+    /** Returns the holder of the call's token, or throws. */
+    static Author authorizeCall(ForwardedCall call, @Nullable ReplicatedState state) {
         if (call.getRootToken()) {
-            return RootToken.NAME;
+            return Author.ROOT;
         }
         AdminToken token = findToken(call.getTokenSha256(), state);
         if (token == null) {
@@ -75,19 +76,14 @@ public final class LeaderEndpoint {
                     "token '" + token.getName() + "' may only view; " + call.getMethod()
                             + " needs one with the role change");
         }
-        return token.getName();
+        return new Author(token.getName(), token.getTokenSha256());
     }
 
     static @Nullable AdminToken findToken(ByteString hash, @Nullable ReplicatedState state) {
-        return state == null
-                ? null
-                : state.message().getAdminTokensList().stream()
-                        .filter(token -> token.getTokenSha256().equals(hash))
-                        .findAny()
-                        .orElse(null);
+        return state == null ? null : state.findToken(hash);
     }
 
-    CompletableFuture<ForwardedReply> runRoute(RouteTable routes, ForwardedCall call, String author) {
+    CompletableFuture<ForwardedReply> runRoute(RouteTable routes, ForwardedCall call, Author author) {
         QueryStringDecoder uri = new QueryStringDecoder(call.getUri());
         RouteTable.Match match = routes.findRoute(call.getMethod(), uri);
         if (match == null) {

@@ -131,10 +131,13 @@ public final class MemberRoutes {
         List<ControllerMember> members = selectMembers(request.parseBody(), group);
         return CompletableFuture.supplyAsync(() -> operations.prepareSuccessor(group, members), executor)
                 .thenComposeAsync(
-                        successor -> writer.commitChange(_ -> StateCommand.newBuilder()
-                                        .setSuccessor(successor)
-                                        .setHistory(Commands.createHistoryEntry(
-                                                request.author(), "set the controllers to " + listIds(members))))
+                        successor -> writer.commitChange(
+                                        request.author(),
+                                        _ -> StateCommand.newBuilder()
+                                                .setSuccessor(successor)
+                                                .setHistory(Commands.createHistoryEntry(
+                                                        request.author(),
+                                                        "set the controllers to " + listIds(members))))
                                 .thenApply(state -> describeEpoch(GroupOrigin.newBuilder()
                                         .setGroup(successor)
                                         .setState(state.message())

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.controller.Commands;
 import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
@@ -107,7 +108,7 @@ public final class PoolRoutes {
 
     /** Waits for the changes that are already decided, so that {@code artifacts gc} misses no approval whose lookup is old. */
     private CompletableFuture<?> getPool() {
-        return writer.commitChange(_ -> null)
+        return writer.commitChange(Author.SYSTEM, _ -> null)
                 .thenApplyAsync(
                         state -> new PoolFile(
                                         OptionalLong.of(state.policy().getRevision()),
@@ -201,7 +202,7 @@ public final class PoolRoutes {
             AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
         boolean dryRun = request.hasFlag("dry_run");
         List<String> changes = new ArrayList<>();
-        return writer.commitChange(state -> {
+        return writer.commitChange(request.author(), state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     List<ModelPolicy> models = change.resolveModels(

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.raft.Futures;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.google.protobuf.UnsafeByteOperations;
@@ -34,6 +35,7 @@ final class Replies {
         int status = switch (failure) {
             case AdminException refusal -> refusal.getStatus();
             case InvalidInputException _ -> 400;
+            case Author.RevokedException _ -> 401;
             case PoolChange.StaleRevisionException _ -> 412;
             case ChangeRefusedException _ -> 409;
             case OperationFailedException _ -> 503;

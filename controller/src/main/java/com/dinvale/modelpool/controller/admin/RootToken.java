@@ -13,8 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** The token of {@code --admin-token-file}, which works without a quorum. Replacing the file rotates it. Thread-safe. */
 public final class RootToken {
-    /** The author of the changes that are made with this token. */
-    static final String NAME = "admin";
 
     private static final Logger LOG = LoggerFactory.getLogger(RootToken.class);
 

@@ -3,19 +3,32 @@ package com.dinvale.modelpool.controller.fence;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.*;
+import com.dinvale.modelpool.controller.LeaderContext;
+import com.dinvale.modelpool.controller.LeaderService;
+import com.dinvale.modelpool.controller.NodeSession;
 import com.dinvale.modelpool.controller.admin.*;
+import com.dinvale.modelpool.controller.admin.AdminException;
+import com.dinvale.modelpool.controller.admin.AdminRequest;
+import com.dinvale.modelpool.controller.admin.AdminRoutes;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.lease.PolicyLog;
+import com.dinvale.modelpool.core.policy.Author;
 import java.util.*;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Connects a {@link LeaseAuthority} to the replicated log, the gateways' sessions and the admin API. */
 public final class FenceService implements LeaderService {
-    private static final String AUTHOR = "modelpool";
 
     /** One entry of {@code GET /v1/gateways}. */
     public record GatewayView(
@@ -158,7 +171,7 @@ public final class FenceService implements LeaderService {
 
         @Override
         public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
-            reportOutcome(context.updatePolicy(AUTHOR, summary, change), callback);
+            reportOutcome(context.updatePolicy(Author.SYSTEM, summary, change), callback);
         }
 
         @Override

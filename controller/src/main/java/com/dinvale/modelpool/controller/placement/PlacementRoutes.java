@@ -9,6 +9,7 @@ import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
 import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.policy.Author;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -168,7 +169,7 @@ final class PlacementRoutes {
         }
     }
 
-    private CompletableFuture<?> removeCordon(String author, String summary, String id) {
+    private CompletableFuture<?> removeCordon(Author author, String summary, String id) {
         return context.updatePolicy(
                         author,
                         summary,

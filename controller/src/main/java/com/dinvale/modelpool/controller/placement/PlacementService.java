@@ -7,8 +7,6 @@ import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
-import com.dinvale.modelpool.api.proto.WorkerAddress;
-import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.LeaderService;
@@ -18,7 +16,6 @@ import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.PlacementEvent;
 import com.dinvale.modelpool.core.placement.Planner;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +24,9 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects the {@link Planner} to the leader's sessions, and tells the gateways which workers to dial. */
+/** Connects the {@link Planner} to the leader's sessions. */
 public final class PlacementService implements LeaderService {
     private static final long SUMMARY_PERIOD_NANOS = 1_000_000_000;
-
-    /** Bounds the state where every restart brings a new worker id. */
-    private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
 
     private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
 
@@ -44,13 +38,16 @@ public final class PlacementService implements LeaderService {
     private final Scheduler.Timer roundTimer;
     private final Map<String, NodeSession> workerSessions = new HashMap<>();
     private final Set<NodeSession> gatewaySessions = new LinkedHashSet<>();
-    private final Map<String, WorkerAddress> addressesById = new LinkedHashMap<>();
-    private final WorkerDirectory.Builder directoryChanges = WorkerDirectory.newBuilder();
+    private final WorkerDirectoryService directory;
 
     /** {@code cachingWorkers} returns the ids of the workers that have a digest on disk. */
     public PlacementService(
-            LeaderContext context, Function<String, Set<String>> cachingWorkers, PlacementMetrics metrics) {
+            LeaderContext context,
+            Function<String, Set<String>> cachingWorkers,
+            WorkerDirectoryService directory,
+            PlacementMetrics metrics) {
         this.context = context;
+        this.directory = directory;
         this.metrics = metrics;
         planner = new Planner(context.getScheduler(), context.getTerm(), cachingWorkers, this::sendAssignment);
         planner.applyPolicy(context.getPolicy());
@@ -79,18 +76,9 @@ public final class PlacementService implements LeaderService {
         if (hello.hasWorker()) {
             workerSessions.put(hello.getNodeId(), session);
             planner.onWorkerConnected(hello.getNodeId(), hello.getWorker());
-            WorkerAddress address = WorkerAddress.newBuilder()
-                    .setWorkerId(hello.getNodeId())
-                    .setLinkAddress(hello.getWorker().getLinkAddress())
-                    .setIncarnation(hello.getIncarnation())
-                    .build();
-            addressesById.put(hello.getNodeId(), address);
-            directoryChanges.addAdded(address);
+
         } else if (hello.hasGateway()) {
             gatewaySessions.add(session);
-            session.send(ControllerMessage.newBuilder()
-                    .setWorkerDirectory(WorkerDirectory.newBuilder().addAllAdded(addressesById.values()))
-                    .build());
         }
     }
 
@@ -117,7 +105,6 @@ public final class PlacementService implements LeaderService {
     }
 
     private void runRound() {
-        flushDirectory();
         long startNanos = context.getScheduler().getNanos();
         boolean wasDiscovering = planner.isDiscovering();
         planner.planRound();
@@ -134,7 +121,9 @@ public final class PlacementService implements LeaderService {
 
     private void publishSummary() {
         ClusterInspector inspector = planner.createInspector();
-        inspector.listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
+        inspector
+                .listLostWorkers(WorkerDirectoryService.LOST_WORKER_RETENTION_NANOS)
+                .forEach(this::removeWorker);
         metrics.setSummary(inspector.createSummary());
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             long count = planner.getEvents().getCount(kind);
@@ -150,20 +139,7 @@ public final class PlacementService implements LeaderService {
             session.close();
         }
         planner.removeWorker(workerId);
-        addressesById.remove(workerId);
-        flushDirectory();
-        directoryChanges.addRemovedWorkerIds(workerId);
-        flushDirectory();
-    }
-
-    private void flushDirectory() {
-        if (directoryChanges.getAddedCount() + directoryChanges.getRemovedWorkerIdsCount() > 0) {
-            ControllerMessage message = ControllerMessage.newBuilder()
-                    .setWorkerDirectory(directoryChanges)
-                    .build();
-            directoryChanges.clear();
-            sendToGateways(message);
-        }
+        directory.removeWorker(workerId);
     }
 
     private void sendToGateways(ControllerMessage message) {

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -122,7 +123,7 @@ class ApprovalRaceTest implements StateWriter {
 
     private CompletableFuture<?> approveDigests(String... digests) {
         AdminRequest request =
-                new AdminRequest("admin", Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)));
+                new AdminRequest(Author.ROOT, Map.of("reapprove", "true"), "", ByteBuffer.wrap(formatPool(digests)));
         RouteTable.Match match = Objects.requireNonNull(routes.findRoute("PUT", new QueryStringDecoder("/v1/pool")));
         return loop.callAndWait(() -> match.handler().handleRequest(request));
     }
@@ -139,7 +140,7 @@ class ApprovalRaceTest implements StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
-            Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     StateCommand.Builder command = decision.apply(state);

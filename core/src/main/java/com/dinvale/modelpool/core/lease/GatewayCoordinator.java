@@ -3,8 +3,22 @@ package com.dinvale.modelpool.core.lease;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.FenceProbe;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +101,11 @@ public final class GatewayCoordinator {
     public boolean hasLease() {
         long nowNanos = clock.getNanos();
         return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
+    }
+
+    /** Whether this process knows every fenced revision that it, or an earlier one with its id, has helped to fence. */
+    public boolean isCaughtUp() {
+        return lease.isCaughtUp();
     }
 
     /**

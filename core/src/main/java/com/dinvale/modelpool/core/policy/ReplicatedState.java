@@ -11,10 +11,15 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The controllers' state and its deterministic transitions. Immutable. */
 public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
@@ -22,9 +27,6 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
     public static final int FORMAT_VERSION = 1;
     /** The epoch is above this bit in terms, and in revisions after a forced restore. */
     public static final int EPOCH_SHIFT = 40;
-
-    /** The author of the changes that the leader makes by itself. */
-    public static final String SYSTEM_AUTHOR = "modelpool";
 
     public static final int MAX_HISTORY_ENTRIES = 1000;
     /** So that a flapping gateway cannot push the operators' changes out of the history. */
@@ -53,6 +55,13 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         }
     }
 
+    public @Nullable AdminToken findToken(ByteString tokenSha256) {
+        return message.getAdminTokensList().stream()
+                .filter(token -> token.getTokenSha256().equals(tokenSha256))
+                .findAny()
+                .orElse(null);
+    }
+
     /** Returns whether {@code command}, as an entry of {@code entryTerm}, takes effect in this state. */
     public boolean acceptsCommand(StateCommand command, long entryTerm) {
         checkFormat(command.getFormatVersion());
@@ -78,6 +87,9 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         next.clearAdminTokens().addAllAdminTokens(tokens);
         if (command.hasSuccessor()) {
             next.setSuccessor(command.getSuccessor());
+        }
+        if (command.hasWorkerChanges()) {
+            recordWorkers(command.getWorkerChanges(), next);
         }
         if (command.hasHistory()) {
             recordHistory(command.getHistory(), next);
@@ -118,12 +130,23 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         next.setPolicy(nextPolicy.getPolicy())
                 .clearRevocations()
                 .addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
+        // A new key is fenced too, because a stale gateway would answer 401, on which no client fails over.
         if (!added.isEmpty()
-                || !new HashSet<>(nextPolicy.getPolicy().getClientKeysList())
-                        .containsAll(policy.getPolicy().getClientKeysList())
+                || !nextPolicy
+                        .getPolicy()
+                        .getClientKeysList()
+                        .equals(policy.getPolicy().getClientKeysList())
                 || !listGatewayIds(nextPolicy).equals(listGatewayIds(policy))) {
             next.setLastRevokingRevision(nextPolicy.getRevision());
         }
+    }
+
+    private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {
+        Map<String, WorkerAddress> workers = new LinkedHashMap<>();
+        Stream.concat(message.getWorkersList().stream(), changes.getAddedList().stream())
+                .forEach(worker -> workers.put(worker.getWorkerId(), worker));
+        changes.getRemovedWorkerIdsList().forEach(workers::remove);
+        next.clearWorkers().addAllWorkers(workers.values());
     }
 
     private static List<String> listGatewayIds(PolicySnapshot snapshot) {
@@ -137,7 +160,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         history.add(
                 entry.toBuilder().setRevision(next.getPolicy().getRevision()).build());
         List<HistoryEntry> systemEntries = history.stream()
-                .filter(other -> other.getAuthor().equals(SYSTEM_AUTHOR))
+                .filter(other -> other.getAuthor().equals(Author.SYSTEM.name()))
                 .toList();
         if (systemEntries.size() > MAX_SYSTEM_HISTORY_ENTRIES) {
             history.remove(systemEntries.getFirst());

@@ -189,7 +189,7 @@ class PoolChangeTest {
         applyModels(TRIAGE);
         for (int count = 0; count < 2 * ReplicatedState.MAX_HISTORY_ENTRIES; count++) {
             state = state.applyCommand(StateCommand.newBuilder()
-                    .setHistory(HistoryEntry.newBuilder().setAuthor(ReplicatedState.SYSTEM_AUTHOR))
+                    .setHistory(HistoryEntry.newBuilder().setAuthor(Author.SYSTEM.name()))
                     .build());
         }
         assertThat(state.message().getHistoryList()).hasSize(2 + ReplicatedState.MAX_SYSTEM_HISTORY_ENTRIES);

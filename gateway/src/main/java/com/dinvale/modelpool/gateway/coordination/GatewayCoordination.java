@@ -213,6 +213,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         public NodeHello createHello() {
             return hello.toBuilder()
                     .setClusterId(getPolicy().getPolicy().getClusterId())
+                    .setCaughtUp(coordinator.isCaughtUp())
                     .build();
         }
 
