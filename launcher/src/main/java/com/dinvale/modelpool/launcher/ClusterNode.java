@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of {@code cluster.json}. {@code command} runs the node in the foreground, in its namespace. */
@@ -23,6 +24,10 @@ public record ClusterNode(
 
     public Address parseHttpAddress() {
         return Address.parseAddress(http);
+    }
+
+    public Address parseGrpcAddress() {
+        return Address.parseAddress(Objects.requireNonNull(grpc, "only gateways and proxies have a gRPC address"));
     }
 
     ClusterNode withPid(long newPid) {

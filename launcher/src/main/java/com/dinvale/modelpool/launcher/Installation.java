@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.launcher;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,15 @@ public record Installation(Path home) {
             throw new OperationFailedException("system property modelpool.home is not set; run through bin/modelpool");
         }
         return new Installation(Path.of(home));
+    }
+
+    public static Installation openDirectory(Path home) {
+        Installation installation = new Installation(home.toAbsolutePath().normalize());
+        if (!Files.isExecutable(installation.getExecutable()) || !Files.isDirectory(home.resolve("lib"))) {
+            throw new InvalidInputException(home
+                    + " is not an installation: it needs bin/modelpool and lib; in a checkout, bin/build prints one");
+        }
+        return installation;
     }
 
     public Path getExecutable() {

@@ -8,11 +8,9 @@ import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreLocation;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
-import com.dinvale.modelpool.transport.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -61,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
             SecretFiles.writeSecret(commands.getTokenFile(), SecretFiles.generateToken() + "\n");
         }
         if (spec.tls()) {
-            issueCertificates(commands.getTlsDirectory(), layout.getLocations());
+            commands.issueCertificates(commands.getTlsDirectory(), layout.getLocations());
         }
         LocalCluster cluster = new LocalCluster(
                 directory,
@@ -81,19 +79,6 @@ public final class LocalCluster implements AutoCloseable {
         NodeProcesses.killAll(manifest.nodes());
         if (manifest.network() != null) {
             manifest.network().deleteNamespaces();
-        }
-    }
-
-    private static void issueCertificates(Path tlsDirectory, List<NodeLocation> locations) {
-        CertificateAuthority authority = new CertificateAuthority(tlsDirectory);
-        for (NodeRole role : NodeRole.values()) {
-            List<String> hosts = new ArrayList<>(List.of("localhost"));
-            locations.stream()
-                    .filter(location -> location.role() == role)
-                    .map(NodeLocation::host)
-                    .distinct()
-                    .forEach(hosts::add);
-            authority.issueCertificate(role, hosts, Duration.ofDays(365), tlsDirectory.resolve(role.getLabel()));
         }
     }
 

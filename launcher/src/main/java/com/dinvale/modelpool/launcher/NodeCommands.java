@@ -3,8 +3,13 @@ package com.dinvale.modelpool.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,9 +47,30 @@ public final class NodeCommands {
         return directory.resolve("admin.token");
     }
 
-    /** Returns the directory of the certificate authority; each role's credentials are in a subdirectory named for it. */
+    /** Returns the directory of {@code ca.crt}; each role's credentials are in a subdirectory named for it. */
     public Path getTlsDirectory() {
         return directory.resolve("tls");
+    }
+
+    /** Writes each role's credentials for {@code localNodes}, signed by the authority in {@code authorityDirectory}. */
+    public void issueCertificates(Path authorityDirectory, List<NodeLocation> localNodes) {
+        CertificateAuthority authority = new CertificateAuthority(authorityDirectory);
+        for (NodeRole role : NodeRole.values()) {
+            List<String> hosts = new ArrayList<>(List.of("localhost"));
+            localNodes.stream()
+                    .filter(location -> location.role() == role)
+                    .map(NodeLocation::host)
+                    .distinct()
+                    .forEach(hosts::add);
+            authority.issueCertificate(
+                    role, hosts, Duration.ofDays(365), getTlsDirectory().resolve(role.getLabel()));
+        }
+        try {
+            // Does nothing if the two are the same file.
+            Files.copy(authority.getCertificateFile(), getTlsDirectory().resolve(TlsCredentials.AUTHORITY_FILE));
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot copy " + authority.getCertificateFile() + ": " + e, e);
+        }
     }
 
     /** Returns the manifest of a cluster that has not been started. */
@@ -98,7 +124,7 @@ public final class NodeCommands {
         } else if (!loopback) {
             command.add("--plaintext");
         }
-        if (!loopback && location.role() == NodeRole.GATEWAY) {
+        if (!loopback && !spec.tls() && location.role() == NodeRole.GATEWAY) {
             command.add("--allow-anonymous");
         }
         command.addAll(createRoleOptions(location));

@@ -11,7 +11,6 @@ import com.dinvale.modelpool.bench.history.HistoryEvent.WorkerStatus;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
-import com.dinvale.modelpool.bench.load.Gateways;
 import com.dinvale.modelpool.bench.load.LoadGenerator;
 import com.dinvale.modelpool.bench.run.BenchSettings;
 import com.dinvale.modelpool.bench.run.FaultInjector;
@@ -19,6 +18,7 @@ import com.dinvale.modelpool.bench.run.LocalRun;
 import com.dinvale.modelpool.bench.run.Machine;
 import com.dinvale.modelpool.bench.run.PoolDriver;
 import com.dinvale.modelpool.bench.run.ResourceSampler;
+import com.dinvale.modelpool.bench.run.RunClients;
 import com.dinvale.modelpool.bench.run.RunContext;
 import com.dinvale.modelpool.bench.run.RunPhases;
 import com.dinvale.modelpool.bench.run.StatusSampler;
@@ -35,8 +35,10 @@ import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.NodeCommands;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
+import com.dinvale.modelpool.transport.TlsCredentials;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +47,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One host's part of a run on many. The hosts send one another no commands: each follows the same schedule from a common
@@ -73,6 +77,7 @@ public final class HostRun {
      * @param startAtUnixS when the warm-up ends, by the first host's clock
      * @param startWhenReady whether the first host brings the start forward once the pool has settled
      * @param externalPartitions whether the operator injects the partitions; otherwise they become pauses
+     * @param authorityDirectory holds the certificate authority that all hosts share; needed with TLS
      */
     public record Options(
             HostList hosts,
@@ -81,6 +86,7 @@ public final class HostRun {
             long startAtUnixS,
             boolean startWhenReady,
             boolean externalPartitions,
+            @Nullable Path authorityDirectory,
             Path outputDirectory,
             Path dataDirectory) {}
 
@@ -124,21 +130,27 @@ public final class HostRun {
         }
         String compute = Objects.requireNonNullElse(settings.compute(), "burn");
         double sizeScale = Objects.requireNonNullElse(settings.sizeScale(), 1.0);
-        Protocol protocol = Objects.requireNonNullElse(
-                settings.protocol(), Objects.requireNonNullElse(source.protocol(), Protocol.GRPC));
+        Protocol protocol = settings.selectProtocol(source);
+        boolean tls = settings.selectTls(source);
+        if (tls
+                && (options.authorityDirectory == null
+                        || !Files.exists(options.authorityDirectory.resolve(TlsCredentials.AUTHORITY_FILE)))) {
+            throw new InvalidInputException(
+                    "a run with TLS needs --authority-dir, with the same ca.crt and ca.key on every host; 'modelpool certificates' creates them");
+        }
         header = new RunHeader(
                 scenario,
                 settings.scale(),
                 sizeScale,
                 compute,
                 protocol,
-                false,
+                tls,
                 compute.equals("burn") && sizeScale == 1 && settings.scale() >= 1
                         ? "full"
                         : settings.scale() >= 10 ? "10x" : "multi-host",
                 Machine.describeHardware(),
                 Installation.getCurrent().readCommit(),
-                options.startAtUnixS + " " + compute + " " + sizeScale + " " + protocol.getLabel(),
+                options.startAtUnixS + " " + compute + " " + sizeScale + " " + protocol.getLabel() + " " + tls,
                 hostIndex,
                 hosts.getHosts().size(),
                 false,
@@ -158,12 +170,20 @@ public final class HostRun {
                 clusterDirectory,
                 hosts.getLocations());
         SecretFiles.writeSecret(commands.getTokenFile(), options.token + "\n");
+        if (header.tls()) {
+            commands.issueCertificates(
+                    Objects.requireNonNull(options.authorityDirectory),
+                    hosts.getLocations().stream()
+                            .filter(location -> localIds.contains(location.id()))
+                            .toList());
+        }
         ClusterManifest manifest = commands.createManifest(false, null);
         RunContext context = new RunContext(header, directory, output);
         RunPhases.runInterruptibly(() -> {
             NodeProcesses processes = nodes.createProcesses(manifest);
-            try (AdminClient admin = manifest.createAdminClient()) {
-                followSchedule(context, manifest, processes, admin, clusterDirectory);
+            try (AdminClient admin = manifest.createAdminClient();
+                    RunClients clients = new RunClients(context, manifest, clusterDirectory, null)) {
+                followSchedule(context, manifest, processes, admin, clients, clusterDirectory);
                 context.getHistory().addEvent(new Finished(context.getClock().readMicros()));
             } finally {
                 RunPhases.runUninterruptibly(() -> {
@@ -185,6 +205,7 @@ public final class HostRun {
             ClusterManifest manifest,
             NodeProcesses processes,
             AdminClient admin,
+            RunClients clients,
             Path clusterDirectory)
             throws InterruptedException {
         RunClock clock = context.getClock();
@@ -208,7 +229,10 @@ public final class HostRun {
             requiredTasks.add(context.startTask(() -> runFaults(context, hostClock, admin, sampler, injector)));
         }
         ResourceSampler resources = new ResourceSampler(
-                context, processes::getNodes, hosts.getGenerators().contains(options.name));
+                context,
+                () -> Stream.concat(processes.getNodes().stream(), clients.listProxies().stream())
+                        .toList(),
+                hosts.getGenerators().contains(options.name));
         context.startTask(resources::runCpuSampling);
         // Reading the PSS of a 2 GiB model takes a worker's CPU for tens of milliseconds, so few of the workers' hosts
         // do it under load.
@@ -217,7 +241,8 @@ public final class HostRun {
             context.startTask(resources::runResourceSampling);
         }
         if (hosts.getGenerators().contains(options.name)) {
-            generateLoad(context, manifest);
+            clients.prepareClients(admin);
+            generateLoad(context, clients);
         }
         double durationS = header.scenario().durationS();
         RunPhases.printProgressUntil(
@@ -331,18 +356,12 @@ public final class HostRun {
                 .toList());
     }
 
-    private void generateLoad(RunContext context, ClusterManifest manifest) throws InterruptedException {
+    private void generateLoad(RunContext context, RunClients clients) throws InterruptedException {
         LoadGenerator.touchMemory(context.getWorkload());
         context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS));
-        try (Gateways gateways = RunPhases.createGateways(manifest);
-                LoadGenerator load = new LoadGenerator(
-                        context.getWorkload(),
-                        header.protocol(),
-                        gateways,
-                        context.getClock(),
-                        context.getHistory(),
-                        hosts.getGenerators().indexOf(options.name),
-                        hosts.getGenerators().size())) {
+        try (LoadGenerator load = clients.startLoad(
+                hosts.getGenerators().indexOf(options.name),
+                hosts.getGenerators().size())) {
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
             RunPhases.waitForTasks(List.of(load.getFinished()));
         }

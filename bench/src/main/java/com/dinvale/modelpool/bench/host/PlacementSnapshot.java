@@ -3,6 +3,7 @@ package com.dinvale.modelpool.bench.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.check.StatusView;
@@ -19,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +66,11 @@ final class PlacementSnapshot {
                 holders);
     }
 
+    /** The snapshot is served without TLS, so the admin token itself is never sent. */
+    private static String deriveToken(String adminToken) {
+        return HexFormat.of().formatHex(Digests.createSha256().digest((PATH + adminToken).getBytes(UTF_8)));
+    }
+
     /** Serves {@code snapshot} to callers that have {@code token}, until the thread is interrupted. */
     static void serveSnapshot(InetSocketAddress address, String token, StatusView snapshot)
             throws InterruptedException {
@@ -73,7 +80,7 @@ final class PlacementSnapshot {
             server = HttpServer.create(address, 1024, PATH, exchange -> {
                 try (exchange) {
                     if (MessageDigest.isEqual(
-                            ("Bearer " + token).getBytes(UTF_8),
+                            ("Bearer " + deriveToken(token)).getBytes(UTF_8),
                             String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"))
                                     .getBytes(UTF_8))) {
                         exchange.sendResponseHeaders(200, body.length);
@@ -96,7 +103,7 @@ final class PlacementSnapshot {
 
     static StatusView fetchSnapshot(Address firstHost, String token) {
         AtomicReference<Optional<StatusView>> snapshot = new AtomicReference<>(Optional.empty());
-        try (AdminClient client = new AdminClient(List.of(firstHost), token, null)) {
+        try (AdminClient client = new AdminClient(List.of(firstHost), deriveToken(token), null)) {
             Polling.waitUntil(FETCH_TIMEOUT, () -> "the placement from the first host at " + firstHost, () -> {
                 snapshot.set(StatusSampler.fetchJson(client, PATH)
                         .map(json -> Json.MAPPER.treeToValue(json, StatusView.class)));

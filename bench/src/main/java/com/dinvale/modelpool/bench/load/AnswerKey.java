@@ -2,9 +2,12 @@ package com.dinvale.modelpool.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.bench.history.HistoryEvent.DigestSeen;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.scenario.Workload;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,11 +38,15 @@ final class AnswerKey {
     }
 
     /** Returns the index of the {@link DigestSeen} for a right answer, or -1 for a wrong one. */
-    int verifyAnswer(int model, byte[] payload, String digest, String answer, MessageDigest sha256) {
+    int verifyAnswer(int model, ByteBuf payload, String digest, String answer) {
+        MessageDigest sha256 = Digests.createSha256();
         List<byte[]> candidates = headers.get(model);
         for (int generation = candidates.size() - 1; generation >= 0; generation--) {
             sha256.update(candidates.get(generation));
-            if (HexFormat.of().formatHex(sha256.digest(payload)).equals(answer)) {
+            for (ByteBuffer part : payload.nioBuffers()) {
+                sha256.update(part);
+            }
+            if (HexFormat.of().formatHex(sha256.digest()).equals(answer)) {
                 int index = findIndex(model, digest, generation);
                 return index >= 0 ? index : addDigest(model, digest, generation);
             }

@@ -1,24 +1,25 @@
 package com.dinvale.modelpool.bench.load;
 
-import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.bench.history.Attempt;
 import com.dinvale.modelpool.bench.history.AttemptBlock;
 import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.history.RunClock;
-import com.dinvale.modelpool.bench.scenario.Protocol;
 import com.dinvale.modelpool.bench.scenario.Scenario.Retry;
 import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
 import com.dinvale.modelpool.bench.scenario.Workload.Model;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's share of a client service: open-loop arrivals, gateway choice, failover, retries and recording. */
@@ -30,7 +31,11 @@ final class ClientService {
     /** Arrivals in one tick, so that replies are still read when the generator is behind. */
     private static final int MAX_ARRIVALS_PER_TICK = 256;
 
+    /** Hashing this much takes about as long as a switch to the verifier thread and back. */
+    private static final int MAX_INLINE_HASH_BYTES = 32 << 10;
+
     private final LoadGenerator.Context context;
+    private final Gateways gateways;
     private final Traffic traffic;
     private final EventLoop loop;
     private final RunClock clock;
@@ -42,7 +47,8 @@ final class ClientService {
     private final LiveCounters counters;
     private final SplittableRandom gatewayRandom;
     private final double[] gatewayWeights;
-    private final MessageDigest sha256 = Digests.createSha256();
+    private final ExecutorService verifier = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("verifier").daemon().factory());
     private final @Nullable Retry retry;
     private final long deadlineMicros;
     private final long clientTimeoutMicros;
@@ -70,6 +76,8 @@ final class ClientService {
         this.loop = loop;
         this.counters = counters;
         clock = context.clock();
+        LoadTarget target = context.target();
+        gateways = target.gateways();
         traffic = context.workload().getScenario().traffic().get(trafficIndex);
         long seed = new SplittableRandom(context.workload().getScenario().seed()).nextLong();
         List<Model> models = context.workload().selectModels(traffic.model());
@@ -77,9 +85,9 @@ final class ClientService {
         arrivals = new ArrivalProcess(
                 traffic, share, clock, seed + globalStream, clock.readMicros() + RunClock.SECOND / 2);
         popularity = new Popularity(traffic, models, seed + ((long) trafficIndex << 32));
-        payloads = new Payloads(traffic.payloadBytes(), globalStream);
+        payloads = new Payloads(traffic, seed, globalStream);
         gatewayRandom = new SplittableRandom(seed - 1 - globalStream);
-        gatewayWeights = new double[context.gateways().getEndpoints().size()];
+        gatewayWeights = new double[gateways.getEndpoints().size()];
         Arrays.setAll(
                 gatewayWeights,
                 index -> traffic.gatewayWeights()
@@ -90,9 +98,14 @@ final class ClientService {
         block = new AttemptBlock(stream);
         double peakConcurrency =
                 traffic.computePeakRate() * share * models.getFirst().group().computeMs() / 1000 + traffic.burstSize();
-        sender = context.protocol() == Protocol.JAVA_CLIENT
-                ? new JavaClientSender(context.gateways(), loop)
-                : new NettySender(context.protocol(), context.gateways(), loop, peakConcurrency);
+        String clientKey =
+                target.clientKeys().isEmpty() ? null : target.clientKeys().get(trafficIndex);
+        sender = switch (context.protocol()) {
+            case JAVA_CLIENT -> new JavaClientSender(gateways, clientKey, loop);
+            case GRPC, REST ->
+                NettySender.createForGateways(context.protocol(), gateways, clientKey, loop, peakConcurrency);
+            case PROXY -> NettySender.createForProxy(target.proxies().get(trafficIndex), clientKey, loop);
+        };
     }
 
     /** Starts the load. The future completes once the scenario has ended and every request with it. */
@@ -126,6 +139,7 @@ final class ClientService {
                 block = new AttemptBlock(stream);
                 context.history().addEvent(new HistoryEvent.StreamEnded(stream, requestCount));
                 sender.close();
+                verifier.shutdown();
                 finished.complete(null);
             } else {
                 loop.schedule(
@@ -163,7 +177,7 @@ final class ClientService {
         int selected = -1;
         double totalWeight = 0;
         for (int index = 0; index < gatewayWeights.length; index++) {
-            if (index != avoided && context.gateways().isReady(index)) {
+            if (index != avoided && gateways.isReady(index)) {
                 double weight = Math.max(gatewayWeights[index], 1e-12);
                 totalWeight += weight;
                 selected = gatewayRandom.nextDouble() * totalWeight < weight ? index : selected;
@@ -193,8 +207,8 @@ final class ClientService {
         }
     }
 
-    byte[] getPayload(Call call) {
-        return payloads.getPayload(call.requestIndex);
+    ByteBuf createPayload(Call call) {
+        return payloads.createPayload(call.requestIndex);
     }
 
     /** Returns the timeout that the caller sends with each attempt; 0 for none. */
@@ -206,24 +220,54 @@ final class ClientService {
         return deadlineMicros;
     }
 
+    /** Ends the attempt now. A large input is hashed on another thread, so that it delays no other request. */
     void completeWithAnswer(Call call, String digest, String answer) {
-        int digestIndex = context.answerKey().verifyAnswer(call.model, getPayload(call), digest, answer, sha256);
+        if (!markDone(call)) {
+            return;
+        }
+        ByteBuf payload = createPayload(call);
+        Supplier<Integer> verification = () -> context.answerKey().verifyAnswer(call.model, payload, digest, answer);
+        if (payload.readableBytes() <= MAX_INLINE_HASH_BYTES) {
+            recordAnswer(call, verification.get());
+        } else {
+            CompletableFuture.supplyAsync(verification, verifier)
+                    .thenAcceptAsync(digestIndex -> recordAnswer(call, digestIndex), loop)
+                    .exceptionally(failure -> {
+                        finished.completeExceptionally(failure);
+                        return null;
+                    });
+        }
+    }
+
+    private void recordAnswer(Call call, int digestIndex) {
         call.digestIndex = Math.max(0, digestIndex);
-        completeCall(call, digestIndex < 0 ? ReplyCode.WRONG_ANSWER : ReplyCode.RESULT);
+        recordOutcome(call, digestIndex < 0 ? ReplyCode.WRONG_ANSWER : ReplyCode.RESULT);
     }
 
     void completeCall(Call call, ReplyCode code) {
+        if (markDone(call)) {
+            recordOutcome(call, code);
+        }
+    }
+
+    /** Returns false if the attempt had already ended. */
+    private boolean markDone(Call call) {
         if (call.done) {
-            return;
+            return false;
         }
         call.done = true;
         call.canceller = null;
-        call.code = code;
         call.endMicros = clock.readMicros();
+        return true;
+    }
+
+    /** Records the attempt, and starts the next one if the request fails over or is retried. */
+    private void recordOutcome(Call call, ReplyCode code) {
+        call.code = code;
         boolean gatewayUnavailable = !sender.selectsGateways()
                 && (code == ReplyCode.TRANSPORT_ERROR || code == ReplyCode.POLICY_STALE || code == ReplyCode.DRAINING);
         if (gatewayUnavailable) {
-            context.gateways().markUnready(call.gateway);
+            gateways.markUnready(call.gateway);
         }
         boolean failsOver = gatewayUnavailable && !call.failedOver;
         Retry policy = retry;

@@ -14,15 +14,20 @@ import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to a gateway. Everything written in one turn of the event loop goes out in one buffer. */
+/**
+ * A connection to a gateway. What is written in one turn of the event loop goes out together. Bodies are written a part in
+ * each turn, and only while the socket accepts them, so a large one neither delays replies nor fills the memory.
+ */
 abstract class Connection extends ChannelInboundHandlerAdapter {
     static final AsciiString OUTCOME_HEADER = AsciiString.cached(Outcome.OUTCOME_HEADER);
     static final AsciiString REASON_HEADER = AsciiString.cached(Outcome.REASON_HEADER);
+    static final int BODY_BYTES_PER_TURN = 128 << 10;
     private static final List<Reason> REASONS = List.of(Reason.values());
-    private static final int BATCH_BYTES = 32 << 10;
+    private static final int BATCH_BYTES = 64 << 10;
 
     /** Whether the pool lists this connection as available. */
     boolean listed;
@@ -45,6 +50,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     abstract void addHandlers(ChannelPipeline pipeline);
 
     abstract void writeCall(Call call);
+
+    /** Writes about {@code maxBytes} of the unsent bodies, and returns whether more could be written at once. */
+    abstract boolean writeBodies(int maxBytes);
 
     abstract int countFreeStreams();
 
@@ -89,14 +97,28 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             buffer = ByteBufAllocator.DEFAULT.directBuffer(buffer == null ? size + 256 : Math.max(size, BATCH_BYTES));
             output.add(buffer);
         }
+        scheduleFlush();
+        return buffer;
+    }
+
+    final void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
             loop.execute(flusher);
         }
-        return buffer;
+    }
+
+    /** Unlike an executed task, a scheduled one lets the loop read its sockets first. */
+    private void scheduleFlushAfterReads() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.schedule(flusher, 0, TimeUnit.NANOSECONDS);
+        }
     }
 
     private void flushOutput() {
+        flushScheduled = true;
+        boolean moreBodyBytes = channel != null && channel.isWritable() && writeBodies(BODY_BYTES_PER_TURN);
         flushScheduled = false;
         if (closed) {
             output.forEach(ByteBuf::release);
@@ -106,6 +128,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
                 channel.write(output.remove(), channel.voidPromise());
             }
             channel.flush();
+            if (moreBodyBytes) {
+                scheduleFlushAfterReads();
+            }
+        }
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable()) {
+            scheduleFlushAfterReads();
         }
     }
 

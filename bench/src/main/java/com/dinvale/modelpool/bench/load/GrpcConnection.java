@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -28,7 +27,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +49,10 @@ final class GrpcConnection extends Connection {
     private final Http2Headers headers;
     private final DefaultHttp2HeadersEncoder headersEncoder = new DefaultHttp2HeadersEncoder();
     private final ByteBuf headerBlock = Unpooled.buffer();
-    private final GrpcMessages messages = new GrpcMessages();
+
     private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
-    private final ArrayDeque<Stream> blockedStreams = new ArrayDeque<>();
+    /** The streams that have bytes to send and room in their window. They take turns, one frame each. */
+    private final ArrayDeque<Stream> sendingStreams = new ArrayDeque<>();
     /** By half the stream id. Frames may still arrive for these. */
     private final BitSet cancelledStreams = new BitSet();
 
@@ -72,6 +71,9 @@ final class GrpcConnection extends Connection {
         @Nullable
         ByteBuf unsent;
 
+        /** Whether {@code sendingStreams} holds it. */
+        boolean sending;
+
         byte[] received = NO_BYTES;
 
         Stream(int id, Call call) {
@@ -80,7 +82,8 @@ final class GrpcConnection extends Connection {
         }
     }
 
-    GrpcConnection(NettySender.Pool pool, EventLoop loop, Address address, boolean tls) {
+    GrpcConnection(
+            NettySender.Pool pool, EventLoop loop, Address address, boolean tls, @Nullable String authorization) {
         super(pool, loop);
         headers = new DefaultHttp2Headers()
                 .method(AsciiString.of("POST"))
@@ -89,6 +92,9 @@ final class GrpcConnection extends Connection {
                 .authority(AsciiString.of(address.toString()))
                 .add(AsciiString.of("content-type"), AsciiString.of("application/grpc"))
                 .add(AsciiString.of("te"), AsciiString.of("trailers"));
+        if (authorization != null) {
+            headers.add(AsciiString.of("authorization"), AsciiString.of(authorization));
+        }
         getOutput(64).writeBytes(Http2CodecUtil.connectionPrefaceBuf());
         writeFrameHeader(6, Http2FrameTypes.SETTINGS, 0, 0)
                 .writeChar(Http2CodecUtil.SETTINGS_ENABLE_PUSH)
@@ -133,7 +139,7 @@ final class GrpcConnection extends Connection {
     Collection<Call> removeCalls() {
         List<Call> calls = streams.values().stream().map(stream -> stream.call).toList();
         streams.clear();
-        blockedStreams.clear();
+        sendingStreams.clear();
         return calls;
     }
 
@@ -153,46 +159,50 @@ final class GrpcConnection extends Connection {
         } catch (Http2Exception e) {
             throw new IllegalStateException("cannot encode the request headers", e);
         }
-        ByteBuf message = messages.encodeRequest(call);
+        ByteBuf message = GrpcMessages.encodeRequest(call);
         getOutput(2 * FRAME_HEADER_LENGTH
                 + headerBlock.readableBytes()
                 + Math.min(message.readableBytes(), MAX_FRAME_BYTES));
         writeFrameHeader(headerBlock.readableBytes(), Http2FrameTypes.HEADERS, END_HEADERS, stream.id)
                 .writeBytes(headerBlock);
-        if (!writeData(stream, message)) {
-            stream.unsent = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(message));
-            blockedStreams.add(stream);
-        }
+        stream.unsent = message;
+        resumeStream(stream);
         if (nextStreamId > LAST_STREAM_ID) {
             retire();
         }
     }
 
-    /** Writes as much as flow control allows, and returns whether that was all. */
-    private boolean writeData(Stream stream, ByteBuf data) {
-        while (data.isReadable()) {
-            int length = (int) Math.min(
-                    Math.min(data.readableBytes(), MAX_FRAME_BYTES),
-                    Math.min(sendWindow, initialStreamWindow + stream.windowChange));
-            if (length <= 0) {
-                return false;
-            }
-            sendWindow -= length;
-            stream.windowChange -= length;
-            writeFrameHeader(length, Http2FrameTypes.DATA, length == data.readableBytes() ? END_STREAM : 0, stream.id)
-                    .writeBytes(data, length);
+    private void resumeStream(Stream stream) {
+        if (stream.unsent != null && !stream.sending) {
+            stream.sending = true;
+            sendingStreams.add(stream);
+            scheduleFlush();
         }
-        stream.unsent = null;
-        return true;
     }
 
-    private void resumeBlockedStreams() {
-        for (Iterator<Stream> iterator = blockedStreams.iterator(); sendWindow > 0 && iterator.hasNext(); ) {
-            Stream stream = iterator.next();
-            if (stream.unsent == null || writeData(stream, stream.unsent)) {
-                iterator.remove();
+    @Override
+    boolean writeBodies(int maxBytes) {
+        long finalWindow = Math.max(0, sendWindow - maxBytes);
+        while (sendWindow > finalWindow && !sendingStreams.isEmpty()) {
+            Stream stream = sendingStreams.remove();
+            stream.sending = false;
+            ByteBuf data = stream.unsent;
+            long window = Math.min(sendWindow, initialStreamWindow + stream.windowChange);
+            if (data != null && window > 0) {
+                int length = (int) Math.min(Math.min(data.readableBytes(), MAX_FRAME_BYTES), window);
+                sendWindow -= length;
+                stream.windowChange -= length;
+                writeFrameHeader(
+                                length,
+                                Http2FrameTypes.DATA,
+                                length == data.readableBytes() ? END_STREAM : 0,
+                                stream.id)
+                        .writeBytes(data, length);
+                stream.unsent = data.isReadable() ? data : null;
+                resumeStream(stream);
             }
         }
+        return sendWindow > 0 && !sendingStreams.isEmpty();
     }
 
     private void cancelStream(Stream stream) {
@@ -302,7 +312,7 @@ final class GrpcConnection extends Connection {
                         Math.min(settings.headerTableSize(), Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
             }
             writeFrameHeader(0, Http2FrameTypes.SETTINGS, ACK, 0);
-            resumeBlockedStreams();
+            streams.values().forEach(GrpcConnection.this::resumeStream);
             releaseStream();
         }
 
@@ -316,10 +326,11 @@ final class GrpcConnection extends Connection {
             Stream stream = streams.get(streamId);
             if (streamId == 0) {
                 sendWindow += increment;
+                scheduleFlush();
             } else if (stream != null) {
                 stream.windowChange += increment;
+                resumeStream(stream);
             }
-            resumeBlockedStreams();
         }
 
         @Override

@@ -17,7 +17,7 @@ import java.nio.ByteBuffer;
 final class GrpcMessages {
     private static final int PREFIX_BYTES = 5;
     private static final int ELEMENT_LENGTH_BYTES = 4;
-    private static final int MAX_OVERHEAD_BYTES = 512;
+    private static final int MAX_OVERHEAD_BYTES = 256;
     private static final byte[] INPUT_DESCRIPTION = ModelInferRequest.newBuilder()
             .addInputs(ModelInferRequest.InferInputTensor.newBuilder()
                     .setName("input")
@@ -26,28 +26,27 @@ final class GrpcMessages {
             .build()
             .toByteArray();
 
-    private final ByteBuf buffer = Unpooled.buffer(0);
+    private GrpcMessages() {}
 
-    /** Returns the message in a buffer that the next call overwrites. */
-    ByteBuf encodeRequest(Call call) {
-        byte[] payload = call.service.getPayload(call);
-        buffer.clear().ensureWritable(payload.length + MAX_OVERHEAD_BYTES);
-        CodedOutputStream output = CodedOutputStream.newInstance(
-                buffer.array(), buffer.arrayOffset() + PREFIX_BYTES, buffer.capacity() - PREFIX_BYTES);
+    /** Returns the message without copying its payload. It need not be released. */
+    static ByteBuf encodeRequest(Call call) {
+        ByteBuf payload = call.service.createPayload(call);
+        int payloadBytes = payload.readableBytes();
+        byte[] head = new byte[MAX_OVERHEAD_BYTES];
+        CodedOutputStream output = CodedOutputStream.newInstance(head, PREFIX_BYTES, head.length - PREFIX_BYTES);
         try {
             output.writeString(ModelInferRequest.MODEL_NAME_FIELD_NUMBER, call.modelName);
             output.writeString(ModelInferRequest.ID_FIELD_NUMBER, call.requestId);
             output.writeRawBytes(INPUT_DESCRIPTION);
             output.writeTag(ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(ELEMENT_LENGTH_BYTES + payload.length);
-            output.writeFixed32NoTag(payload.length);
-            output.writeRawBytes(payload);
+            output.writeUInt32NoTag(ELEMENT_LENGTH_BYTES + payloadBytes);
+            output.writeFixed32NoTag(payloadBytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return buffer.writeByte(0)
-                .writeInt(output.getTotalBytesWritten())
-                .writerIndex(PREFIX_BYTES + output.getTotalBytesWritten());
+        int headBytes = output.getTotalBytesWritten();
+        return Unpooled.wrappedBuffer(
+                Unpooled.wrappedBuffer(head, 0, PREFIX_BYTES + headBytes).setInt(1, headBytes + payloadBytes), payload);
     }
 
     static void completeWithResponse(Call call, byte[] body) {

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,13 +20,16 @@ final class JavaClientSender implements Sender {
     private final ModelPoolClient client;
     private final EventLoop loop;
 
-    JavaClientSender(Gateways gateways, EventLoop loop) {
+    JavaClientSender(Gateways gateways, @Nullable String clientKey, EventLoop loop) {
         this.loop = loop;
         ModelPoolClient.Builder builder = ModelPoolClient.builder(gateways.getEndpoints().stream()
                         .map(Gateways.Endpoint::grpc)
                         .toList())
                 .setCallbackExecutor(Runnable::run)
                 .setRetryOverloads(false);
+        if (clientKey != null) {
+            builder.setClientKey(clientKey);
+        }
         Path authorityFile = gateways.findAuthorityFile();
         client = (authorityFile == null ? builder : builder.useTls(authorityFile)).build();
     }
@@ -37,7 +41,7 @@ final class JavaClientSender implements Sender {
                 : call.service.getDeadlineMicros();
         InferenceRequest request = InferenceRequest.create(
                         call.modelName,
-                        List.of(Tensor.createBytes("input", call.service.getPayload(call))),
+                        List.of(Tensor.createBytes("input", ByteBufUtil.getBytes(call.service.createPayload(call)))),
                         Duration.ofNanos(1000 * timeoutMicros))
                 .withId(call.requestId);
         client.inferAsync(request).whenCompleteAsync((reply, failure) -> completeCall(call, reply), loop);

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 public final class LoadGenerator implements AutoCloseable {
     private static final double MAX_REQUESTS_PER_THREAD = 15_000;
     private static final double MAX_ATTEMPTS_PER_THREAD = 50_000;
+    /** About a quarter of what one thread can encrypt and write. */
+    private static final double MAX_BYTES_PER_THREAD = 300e6;
+
     private static final int MAX_THREADS_PER_SERVICE = 16;
     private static final long MAX_TOUCHED_BYTES = 768L << 20;
     private static final int MAX_PRINTED_SERVICES = 6;
@@ -32,7 +35,7 @@ public final class LoadGenerator implements AutoCloseable {
     record Context(
             Workload workload,
             Protocol protocol,
-            Gateways gateways,
+            LoadTarget target,
             RunClock clock,
             HistoryWriter history,
             AnswerKey answerKey) {}
@@ -41,12 +44,12 @@ public final class LoadGenerator implements AutoCloseable {
     public LoadGenerator(
             Workload workload,
             Protocol protocol,
-            Gateways gateways,
+            LoadTarget target,
             RunClock clock,
             HistoryWriter history,
             int generatorIndex,
             int generatorCount) {
-        Context context = new Context(workload, protocol, gateways, clock, history, new AnswerKey(workload, history));
+        Context context = new Context(workload, protocol, target, clock, history, new AnswerKey(workload, history));
         List<CompletableFuture<Void>> services = new ArrayList<>();
         for (Traffic traffic : workload.getScenario().traffic()) {
             int trafficIndex = counters.size();
@@ -55,7 +58,9 @@ public final class LoadGenerator implements AutoCloseable {
             double peakRate = traffic.computePeakRate() / generatorCount;
             int threadCount = Math.clamp(
                     (long) Math.ceil(Math.max(
-                            peakRate / MAX_REQUESTS_PER_THREAD,
+                            Math.max(
+                                    peakRate / MAX_REQUESTS_PER_THREAD,
+                                    traffic.computePeakByteRate() / generatorCount / MAX_BYTES_PER_THREAD),
                             peakRate * (retry == null ? 1 : retry.maxAttempts()) / MAX_ATTEMPTS_PER_THREAD)),
                     1,
                     MAX_THREADS_PER_SERVICE);

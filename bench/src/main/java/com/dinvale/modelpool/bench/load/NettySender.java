@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.bench.load;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.TrustedAuthorities;
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import com.dinvale.modelpool.bench.scenario.Protocol;
 import io.netty.bootstrap.Bootstrap;
@@ -10,8 +10,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -19,9 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends over gRPC or REST. It opens another connection whenever the open ones are full, so no request waits for one. */
@@ -31,35 +32,74 @@ final class NettySender implements Sender {
     private static final int MAX_INITIAL_CONNECTIONS = 512;
 
     private final Protocol protocol;
-    private final Gateways gateways;
+    /** Null if the only destination is a proxy. */
+    private final @Nullable Gateways gateways;
+
+    private final @Nullable String authorization;
     private final EventLoop loop;
-    private final @Nullable SSLContext tls;
+    private final @Nullable SslContext tls;
     private final List<Pool> pools;
 
-    NettySender(Protocol protocol, Gateways gateways, EventLoop loop, double peakConcurrency) {
-        this.protocol = protocol;
-        this.gateways = gateways;
-        this.loop = loop;
-        Path authorityFile = gateways.findAuthorityFile();
-        tls = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
-        pools = IntStream.range(0, gateways.getEndpoints().size())
-                .mapToObj(Pool::new)
+    static NettySender createForGateways(
+            Protocol protocol, Gateways gateways, @Nullable String clientKey, EventLoop loop, double peakConcurrency) {
+        List<Address> addresses = gateways.getEndpoints().stream()
+                .map(protocol == Protocol.GRPC ? Gateways.Endpoint::grpc : Gateways.Endpoint::http)
                 .toList();
         int initialCount = protocol == Protocol.GRPC
                 ? 1
-                : Math.clamp(Math.round(1.5 * peakConcurrency / pools.size()), 2, MAX_INITIAL_CONNECTIONS);
+                : Math.clamp(Math.round(1.5 * peakConcurrency / addresses.size()), 2, MAX_INITIAL_CONNECTIONS);
+        return new NettySender(protocol, gateways, addresses, clientKey, loop, initialCount);
+    }
+
+    static NettySender createForProxy(Address proxy, @Nullable String clientKey, EventLoop loop) {
+        return new NettySender(Protocol.GRPC, null, List.of(proxy), clientKey, loop, 1);
+    }
+
+    private NettySender(
+            Protocol protocol,
+            @Nullable Gateways gateways,
+            List<Address> addresses,
+            @Nullable String clientKey,
+            EventLoop loop,
+            int initialCount) {
+        this.protocol = protocol;
+        this.gateways = gateways;
+        this.loop = loop;
+        authorization = clientKey == null ? null : "Bearer " + clientKey;
+        Path authorityFile = gateways == null ? null : gateways.findAuthorityFile();
+        tls = authorityFile == null
+                ? null
+                : createTlsContext(authorityFile, protocol == Protocol.GRPC ? "h2" : "http/1.1");
+        pools = IntStream.range(0, addresses.size())
+                .mapToObj(index -> new Pool(index, addresses.get(index)))
+                .toList();
         loop.execute(
                 () -> pools.forEach(pool -> IntStream.range(0, initialCount).forEach(index -> pool.openConnection())));
     }
 
+    private static SslContext createTlsContext(Path authorityFile, String applicationProtocol) {
+        try {
+            return SslContextBuilder.forClient()
+                    .trustManager(authorityFile.toFile())
+                    .applicationProtocolConfig(new ApplicationProtocolConfig(
+                            ApplicationProtocolConfig.Protocol.ALPN,
+                            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                            applicationProtocol))
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new InvalidInputException("cannot read certificates from " + authorityFile + ": " + e, e);
+        }
+    }
+
     @Override
     public void sendCall(Call call) {
-        pools.get(call.gateway).sendCall(call);
+        pools.get(selectsGateways() ? 0 : call.gateway).sendCall(call);
     }
 
     @Override
     public boolean selectsGateways() {
-        return false;
+        return gateways == null;
     }
 
     @Override
@@ -67,7 +107,7 @@ final class NettySender implements Sender {
         pools.forEach(Pool::retireConnections);
     }
 
-    /** The connections to one gateway. */
+    /** The connections to one gateway or proxy. */
     final class Pool {
         private final int gateway;
         private final Address address;
@@ -78,15 +118,14 @@ final class NettySender implements Sender {
 
         private int silenceCount;
 
-        Pool(int gateway) {
+        Pool(int gateway, Address address) {
             this.gateway = gateway;
-            Gateways.Endpoint endpoint = gateways.getEndpoints().get(gateway);
-            address = protocol == Protocol.GRPC ? endpoint.grpc() : endpoint.http();
+            this.address = address;
             socketAddress = new InetSocketAddress(address.host(), address.port());
         }
 
         private void sendCall(Call call) {
-            if (silenceCount != gateways.getSilenceCount(gateway)) {
+            if (gateways != null && silenceCount != gateways.getSilenceCount(gateway)) {
                 silenceCount = gateways.getSilenceCount(gateway);
                 retireConnections();
             }
@@ -108,19 +147,24 @@ final class NettySender implements Sender {
 
         private Connection openConnection() {
             Connection connection = protocol == Protocol.GRPC
-                    ? new GrpcConnection(this, loop, address, tls != null)
-                    : new RestConnection(this, loop, address);
+                    ? new GrpcConnection(this, loop, address, tls != null, authorization)
+                    : new RestConnection(this, loop, address, authorization);
             connections.add(connection);
             offerConnection(connection);
             ChannelFuture connected = new Bootstrap()
                     .group(loop)
                     .channel(EpollSocketChannel.class)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .option(
+                            ChannelOption.WRITE_BUFFER_WATER_MARK,
+                            new WriteBufferWaterMark(
+                                    Connection.BODY_BYTES_PER_TURN, 2 * Connection.BODY_BYTES_PER_TURN))
                     .handler(new ChannelInitializer<Channel>() {
                         @Override
                         protected void initChannel(Channel channel) {
                             if (tls != null) {
-                                channel.pipeline().addLast(new SslHandler(createEngine(tls)));
+                                channel.pipeline()
+                                        .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
                             }
                             connection.addHandlers(channel.pipeline());
                         }
@@ -134,16 +178,6 @@ final class NettySender implements Sender {
                         connection.handleClose();
                     }));
             return connection;
-        }
-
-        private SSLEngine createEngine(SSLContext context) {
-            SSLEngine engine = context.createSSLEngine(address.host(), address.port());
-            engine.setUseClientMode(true);
-            SSLParameters parameters = engine.getSSLParameters();
-            parameters.setEndpointIdentificationAlgorithm("HTTPS");
-            parameters.setApplicationProtocols(new String[] {protocol == Protocol.GRPC ? "h2" : "http/1.1"});
-            engine.setSSLParameters(parameters);
-            return engine;
         }
 
         void offerConnection(Connection connection) {

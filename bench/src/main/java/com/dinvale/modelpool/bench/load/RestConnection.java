@@ -8,6 +8,7 @@ import com.dinvale.modelpool.bench.Json;
 import com.dinvale.modelpool.bench.history.ReplyCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -23,17 +24,23 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** An HTTP/1.1 connection that carries one JSON inference request at a time. */
+/**
+ * An HTTP/1.1 connection that carries one JSON inference request at a time. A reply may arrive before the body is sent; the
+ * rest then follows, so that the connection stays usable.
+ */
 final class RestConnection extends Connection {
     private static final int MAX_REPLY_BYTES = 1 << 20;
-    private static final String BODY_END = "\"]}]}";
+    private static final byte[] BODY_END = "\"]}]}".getBytes(US_ASCII);
 
     private final String fixedHeaders;
     private @Nullable Call call;
+    private ByteBuf unsent = Unpooled.EMPTY_BUFFER;
 
-    RestConnection(NettySender.Pool pool, EventLoop loop, Address address) {
+    RestConnection(NettySender.Pool pool, EventLoop loop, Address address, @Nullable String authorization) {
         super(pool, loop);
-        fixedHeaders = "/infer HTTP/1.1\r\nHost: " + address + "\r\nContent-Type: application/json\r\nContent-Length: ";
+        fixedHeaders = "/infer HTTP/1.1\r\nHost: " + address
+                + (authorization == null ? "" : "\r\nAuthorization: " + authorization)
+                + "\r\nContent-Type: application/json\r\nContent-Length: ";
     }
 
     @Override
@@ -43,7 +50,7 @@ final class RestConnection extends Connection {
 
     @Override
     int countFreeStreams() {
-        return isIdle() ? 1 : 0;
+        return isIdle() && !unsent.isReadable() ? 1 : 0;
     }
 
     @Override
@@ -66,13 +73,26 @@ final class RestConnection extends Connection {
             retire();
         };
         // Model names, ids and payloads contain nothing that needs escaping.
-        byte[] payload = newCall.service.getPayload(newCall);
+        ByteBuf payload = newCall.service.createPayload(newCall);
         String bodyStart = "{\"id\":\"" + newCall.requestId
                 + "\",\"inputs\":[{\"name\":\"input\",\"datatype\":\"BYTES\",\"shape\":[1],\"data\":[\"";
         String head = "POST /v2/models/" + newCall.modelName + fixedHeaders
-                + (bodyStart.length() + payload.length + BODY_END.length()) + "\r\n\r\n" + bodyStart;
-        ByteBuf output = getOutput(head.length() + payload.length + BODY_END.length());
-        output.writeBytes(head.getBytes(US_ASCII)).writeBytes(payload).writeCharSequence(BODY_END, US_ASCII);
+                + (bodyStart.length() + payload.readableBytes() + BODY_END.length) + "\r\n\r\n" + bodyStart;
+        unsent = Unpooled.wrappedBuffer(
+                Unpooled.wrappedBuffer(head.getBytes(US_ASCII)), payload, Unpooled.wrappedBuffer(BODY_END));
+        scheduleFlush();
+    }
+
+    @Override
+    boolean writeBodies(int maxBytes) {
+        int length = Math.min(maxBytes, unsent.readableBytes());
+        if (length > 0) {
+            getOutput(length).writeBytes(unsent, length);
+            if (countFreeStreams() > 0) {
+                releaseStream();
+            }
+        }
+        return unsent.isReadable();
     }
 
     @Override

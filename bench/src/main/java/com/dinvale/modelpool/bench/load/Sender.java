@@ -5,7 +5,7 @@ interface Sender {
     /** Sends {@code call} and later completes it, never before this method has returned. */
     void sendCall(Call call);
 
-    /** Whether the sender chooses gateways and fails over by itself. */
+    /** Whether the sender, or a proxy behind it, chooses gateways and fails over by itself. */
     boolean selectsGateways();
 
     void close();

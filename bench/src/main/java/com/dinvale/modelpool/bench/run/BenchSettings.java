@@ -1,15 +1,11 @@
 package com.dinvale.modelpool.bench.run;
 
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.bench.scenario.Protocol;
-import java.util.List;
+import com.dinvale.modelpool.bench.scenario.Scenario;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How to run a scenario. A null leaves the choice to the scenario or the machine.
- *
- * @param endpoints REST endpoints to load in place of a pool; empty to start one
- */
+/** How to run a scenario, on one machine or on many. A null leaves the choice to the scenario or the machine. */
 public record BenchSettings(
         double scale,
         @Nullable Double sizeScale,
@@ -18,6 +14,12 @@ public record BenchSettings(
         @Nullable Long seed,
         int extensionS,
         @Nullable Integer warmUpS,
-        @Nullable Boolean pinCpus,
-        boolean tls,
-        List<Address> endpoints) {}
+        @Nullable Boolean tls) {
+    public boolean selectTls(Scenario scenario) {
+        return Objects.requireNonNullElse(tls, scenario.tls());
+    }
+
+    public Protocol selectProtocol(Scenario scenario) {
+        return Objects.requireNonNullElse(protocol, Objects.requireNonNullElse(scenario.protocol(), Protocol.GRPC));
+    }
+}

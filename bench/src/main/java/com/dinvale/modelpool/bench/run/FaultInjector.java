@@ -76,24 +76,44 @@ public final class FaultInjector {
         recordBeginning(fault, action, ids);
         if (network != null) {
             network.accept(ids, true);
-        } else {
+        } else if (action != Action.SLOW) {
             ids.forEach(action == Action.KILL ? processes::killNode : processes::pauseNode);
         }
         printFault(action.getLabel(), ids);
         Double durationS = fault.durationS();
+        long endMicros =
+                durationS == null ? RunClock.NEVER : context.getClock().convertScenarioTime(fault.atS() + durationS);
+        if (action == Action.SLOW) {
+            slowNodes(fault, ids, endMicros);
+        }
         if (durationS == null) {
             return;
         }
-        context.getClock().sleepUntil(context.getClock().convertScenarioTime(fault.atS() + durationS));
+        context.getClock().sleepUntil(endMicros);
         printFault("end of " + action.getLabel(), ids);
         if (network != null) {
             network.accept(ids, false);
         } else if (action == Action.PAUSE) {
             ids.forEach(processes::resumeNode);
-        } else {
+        } else if (action == Action.KILL) {
             ids.parallelStream().forEach(id -> processes.startNode(id, fault.wipeDisk()));
         }
         waitForRecovery(fault, ids);
+    }
+
+    private void slowNodes(ScenarioEvent.Fault fault, List<String> ids, long endMicros) throws InterruptedException {
+        RunClock clock = context.getClock();
+        long periodMicros = Math.round(fault.periodMs() * 1000);
+        for (long fromMicros = clock.readMicros(); fromMicros < endMicros; fromMicros += periodMicros) {
+            clock.sleepUntil(fromMicros);
+            ids.forEach(processes::pauseNode);
+            try {
+                clock.sleepUntil(
+                        Math.min(endMicros, fromMicros + Math.round(fault.stoppedShare() * (double) periodMicros)));
+            } finally {
+                ids.forEach(processes::resumeNode);
+            }
+        }
     }
 
     private void restartInBatches(ScenarioEvent.Fault fault, List<String> ids) throws InterruptedException {

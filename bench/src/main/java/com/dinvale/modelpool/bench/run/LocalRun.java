@@ -9,6 +9,7 @@ import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
 import com.dinvale.modelpool.bench.load.Gateways;
 import com.dinvale.modelpool.bench.load.LoadGenerator;
+import com.dinvale.modelpool.bench.load.LoadTarget;
 import com.dinvale.modelpool.bench.report.Report;
 import com.dinvale.modelpool.bench.report.Reports;
 import com.dinvale.modelpool.bench.report.TextSummary;
@@ -22,6 +23,7 @@ import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
+import com.dinvale.modelpool.launcher.LocalProxies;
 import com.dinvale.modelpool.launcher.NamespaceNetwork;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -29,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +41,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on this machine, and leaves its history, its report and the nodes' logs in one directory. */
 public final class LocalRun {
@@ -46,21 +50,47 @@ public final class LocalRun {
     private static final int MIN_WORKERS_TO_PIN = 100;
 
     private final BenchSettings settings;
+    private final Options options;
     private final Path directory;
     private final PrintStream output;
     private final RunHeader header;
     private final boolean namespaces;
     private final Map<String, String> cpuSets;
 
-    public LocalRun(Scenario source, BenchSettings settings, Path outputDirectory, PrintStream output) {
+    /**
+     * What distinguishes a run on this machine. A null leaves the choice to the scenario or the machine.
+     *
+     * @param installation the release that the nodes run
+     * @param gatewayCpuCount how many CPUs each gateway gets, if CPUs are pinned
+     * @param external the servers to load in place of a pool; null to start one
+     */
+    public record Options(
+            Installation installation,
+            @Nullable Boolean pinCpus,
+            @Nullable Integer gatewayCpuCount,
+            @Nullable ExternalServers external) {}
+
+    /** Servers that the run did not start, with the authority of their certificates and the key that they require. */
+    public record ExternalServers(
+            List<Gateways.Endpoint> endpoints,
+            @Nullable Path authorityFile,
+            @Nullable String clientKey) {}
+
+    public LocalRun(
+            Scenario source, BenchSettings settings, Options options, Path outputDirectory, PrintStream output) {
         this.settings = settings;
+        this.options = options;
         this.output = output;
-        boolean external = !settings.endpoints().isEmpty();
+        List<Gateways.Endpoint> endpoints = options.external == null ? List.of() : options.external.endpoints;
+        boolean external = !endpoints.isEmpty();
+        Protocol protocol = external
+                ? Objects.requireNonNullElse(settings.protocol(), Protocol.REST)
+                : settings.selectProtocol(source);
         Scenario scenario = new Scaling(
                         settings.scale(),
                         Objects.requireNonNullElse(settings.seed(), source.seed()),
                         settings.extensionS(),
-                        settings.endpoints().size())
+                        endpoints.size())
                 .applyTo(source);
         Scenario.Pool pool = scenario.pool();
         directory = createOutputDirectory(outputDirectory);
@@ -86,35 +116,41 @@ public final class LocalRun {
             notes.add("partitions are replaced with pauses, because network namespaces need root and iproute2");
         }
         if (external) {
-            notes.add("the load goes to " + settings.endpoints()
+            notes.add("the load goes to "
+                    + endpoints.stream().map(Gateways.Endpoint::http).toList()
                     + "; the scenario's events are skipped and no promise is checked");
         }
         boolean burn = compute.equals("burn");
         cpuSets = !external
                         && Objects.requireNonNullElse(
-                                settings.pinCpus(), pool.workers() >= MIN_WORKERS_TO_PIN || (burn && sizeScale == 1))
-                ? Machine.divideCpus(new Workload(scenario, sizeScale, compute), burn)
+                                options.pinCpus,
+                                options.gatewayCpuCount != null
+                                        || pool.workers() >= MIN_WORKERS_TO_PIN
+                                        || (burn && sizeScale == 1))
+                ? CpuLayout.divideCpus(
+                        Machine.listAllowedCpus(),
+                        new Workload(scenario, sizeScale, compute),
+                        burn,
+                        protocol == Protocol.PROXY,
+                        options.gatewayCpuCount)
                 : Map.of();
         if (!cpuSets.isEmpty()) {
-            notes.add("the generator, the controllers and each gateway have CPUs of their own");
+            notes.add(CpuLayout.describeLayout(cpuSets));
         }
         String tier = external
                 ? "external"
                 : burn ? "burn" : pool.workers() >= 4000 ? "10x" : pool.workers() >= 400 ? "dense" : "small";
-        Protocol protocol = external
-                ? Protocol.REST
-                : Objects.requireNonNullElse(
-                        settings.protocol(), Objects.requireNonNullElse(source.protocol(), Protocol.GRPC));
+
         header = new RunHeader(
                 scenario,
                 settings.scale(),
                 sizeScale,
                 compute,
                 protocol,
-                settings.tls(),
+                settings.selectTls(source),
                 tier,
                 Machine.describeHardware(),
-                Installation.getCurrent().readCommit(),
+                options.installation.readCommit(),
                 UUID.randomUUID().toString(),
                 0,
                 1,
@@ -141,8 +177,8 @@ public final class LocalRun {
         RunPhases.runInterruptibly(() -> {
             RunContext context = new RunContext(header, directory, output);
             try {
-                if (header.external()) {
-                    loadEndpoints(context);
+                if (options.external != null) {
+                    loadEndpoints(context, options.external);
                 } else {
                     runOnCluster(context);
                 }
@@ -157,24 +193,18 @@ public final class LocalRun {
         return report;
     }
 
-    private void loadEndpoints(RunContext context) throws InterruptedException {
+    private void loadEndpoints(RunContext context, ExternalServers servers) throws InterruptedException {
         LoadGenerator.touchMemory(context.getWorkload());
-        try (Gateways gateways = new Gateways(
-                        settings.endpoints().stream()
-                                .map(address -> new Gateways.Endpoint(address, address))
-                                .toList(),
-                        null);
-                LoadGenerator load = startLoad(context, gateways)) {
+        List<String> clientKeys = servers.clientKey == null
+                ? List.of()
+                : Collections.nCopies(header.scenario().traffic().size(), servers.clientKey);
+        try (Gateways gateways = new Gateways(servers.endpoints, servers.authorityFile);
+                LoadGenerator load = context.startLoad(new LoadTarget(gateways, clientKeys, List.of()), 0, 1)) {
             warmUp(context, load::takeProgress, () -> true, 0, 0);
             context.startTask(new ResourceSampler(context, List::of, true)::runCpuSampling);
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
             RunPhases.waitForTasks(List.of(load.getFinished()));
         }
-    }
-
-    private LoadGenerator startLoad(RunContext context, Gateways gateways) {
-        return new LoadGenerator(
-                context.getWorkload(), header.protocol(), gateways, context.getClock(), context.getHistory(), 0, 1);
     }
 
     private void runOnCluster(RunContext context) throws InterruptedException {
@@ -184,10 +214,12 @@ public final class LocalRun {
                 CompletableFuture.runAsync(() -> LoadGenerator.touchMemory(context.getWorkload()));
         try {
             LocalCluster cluster = LocalCluster.start(
-                    Installation.getCurrent(), clusterDirectory, RunPhases.createSpec(header, namespaces, cpuSets));
-            try {
+                    options.installation, clusterDirectory, RunPhases.createSpec(header, namespaces, cpuSets));
+            try (RunClients clients =
+                    new RunClients(context, cluster.getManifest(), clusterDirectory, cpuSets.get(LocalProxies.ROLE))) {
                 touched.join();
-                driveCluster(context, cluster);
+                clients.prepareClients(cluster.getAdminClient());
+                driveCluster(context, cluster, clients);
             } finally {
                 RunPhases.runUninterruptibly(() -> {
                     context.stopTasks();
@@ -215,7 +247,8 @@ public final class LocalRun {
         Directories.deleteDirectory(clusterDirectory);
     }
 
-    private void driveCluster(RunContext context, LocalCluster cluster) throws InterruptedException {
+    private void driveCluster(RunContext context, LocalCluster cluster, RunClients clients)
+            throws InterruptedException {
         RunClock clock = context.getClock();
         double clusterStartS = (double) clock.readMicros() / RunClock.SECOND;
         StatusSampler sampler = new StatusSampler(context, cluster.getAdminClient());
@@ -238,10 +271,13 @@ public final class LocalRun {
                         .getNodes()
                         .forEach(node -> cluster.getProcesses().checkRunning(node.id())));
         double pinnedReadyS = (double) (clock.readMicros() - appliedMicros) / RunClock.SECOND;
-        Machine.pinGenerator(cpuSets);
-        ResourceSampler resources = new ResourceSampler(context, cluster.getProcesses()::getNodes, true);
-        try (Gateways gateways = RunPhases.createGateways(cluster.getManifest());
-                LoadGenerator load = startLoad(context, gateways)) {
+        Machine.pinProcess(cpuSets.get(CpuLayout.GENERATOR));
+        ResourceSampler resources = new ResourceSampler(
+                context,
+                () -> Stream.concat(cluster.getProcesses().getNodes().stream(), clients.listProxies().stream())
+                        .toList(),
+                true);
+        try (LoadGenerator load = clients.startLoad(0, 1)) {
             context.startTask(pool::runReads);
             Supplier<String> progress = () -> load.takeProgress() + " | " + sampler.formatProgress();
             warmUp(context, progress, () -> sampler.getLatest().sample().settled(), clusterStartS, pinnedReadyS);

@@ -1,27 +1,21 @@
 package com.dinvale.modelpool.bench.run;
 
-import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.scenario.Scenario.Pool;
-import com.dinvale.modelpool.bench.scenario.Workload;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** This machine's cores and memory, and how a run divides them. */
+/** This machine's cores and memory. */
 public final class Machine {
     public static final double DENSE_SIZE_SCALE = 1.0 / 256;
-    private static final String GENERATOR = "generator";
-    private static final int MIN_CORES_TO_PIN = 12;
+
     /** A worker's models take memory, and its cache takes disk and page cache, up to a few times that. */
     private static final int FOOTPRINT_FACTOR = 3;
 
@@ -70,48 +64,19 @@ public final class Machine {
                 <= (double) Math.min(readAvailableMemory(), directory.toFile().getUsableSpace());
     }
 
-    /** Returns CPU lists by node id, role or {@code generator}; empty if the machine is too small to divide. */
-    static Map<String, String> divideCpus(Workload workload, boolean burn) {
-        Deque<Integer> cpus = new ArrayDeque<>();
+    static List<Integer> listAllowedCpus() {
+        List<Integer> cpus = new ArrayList<>();
         for (String range : readProcField(Path.of("/proc/self/status"), "Cpus_allowed_list:")
                 .split(",", -1)) {
             String[] ends = range.split("-", -1);
             IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                     .forEach(cpus::add);
         }
-        Pool pool = workload.getScenario().pool();
-        int slotCount = pool.workers() * pool.workerSlots();
-        boolean coresPerWorker = burn && slotCount <= countBurnSlots(pool.gateways());
-        Map<String, String> sets = new HashMap<>();
-        if (!coresPerWorker && (cpus.size() < MIN_CORES_TO_PIN || cpus.size() < 3 * pool.gateways())) {
-            return sets;
-        }
-        boolean roomy = !coresPerWorker && cpus.size() >= 7 * pool.gateways();
-        sets.put(GENERATOR, takeCpus(cpus, roomy ? 3 : 2));
-        sets.put(NodeRole.CONTROLLER.getLabel(), takeCpus(cpus, 2));
-        // One further core, which all gateways share, takes their compiler and collector threads.
-        String sharedCpu = roomy ? "," + takeCpus(cpus, 1) : "";
-        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, takeCpus(cpus, 1) + sharedCpu));
-        if (coresPerWorker) {
-            workload.listNodeIds(NodeRole.WORKER).forEach(id -> sets.put(id, takeCpus(cpus, pool.workerSlots())));
-        }
-        String rest = cpus.isEmpty()
-                ? Objects.requireNonNull(sets.get(NodeRole.CONTROLLER.getLabel()))
-                : takeCpus(cpus, cpus.size());
-        sets.put(NodeRole.WORKER.getLabel(), rest);
-        sets.put(NodeRole.STORE.getLabel(), rest);
-        return sets;
+        return cpus;
     }
 
-    private static String takeCpus(Deque<Integer> cpus, int count) {
-        return IntStream.range(0, count)
-                .mapToObj(index -> cpus.remove().toString())
-                .collect(Collectors.joining(","));
-    }
-
-    /** Moves every thread of this process to the generator's CPUs, if {@code sets} has any. */
-    static void pinGenerator(Map<String, String> sets) {
-        String cpus = sets.get(GENERATOR);
+    /** Moves every thread of this process to the CPU list {@code cpus}, unless it is null. */
+    static void pinProcess(@Nullable String cpus) {
         try {
             // taskset fails if a thread exits while it runs.
             for (int attempt = 0; cpus != null && attempt < 5; attempt++) {

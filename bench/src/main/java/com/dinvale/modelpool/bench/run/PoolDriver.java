@@ -199,6 +199,9 @@ public final class PoolDriver {
             if (group.standbyReplicas() != null) {
                 model.put("standby_replicas", group.standbyReplicas());
             }
+            if (group.prefetch() != null) {
+                model.put("prefetch", group.prefetch());
+            }
         }
         return pool;
     }

@@ -132,20 +132,22 @@ public final class ResourceSampler {
     public void sampleResources(boolean complete) {
         long atMicros = context.getClock().readMicros();
         Map<String, RoleResources> byRole = new TreeMap<>();
-        for (NodeRole role : NodeRole.values()) {
+        for (String role :
+                nodes.get().stream().map(ClusterNode::role).distinct().toList()) {
+            boolean workers = role.equals(NodeRole.WORKER.getLabel());
             List<Long> pids = nodes.get().stream()
-                    .filter(node -> node.hasRole(role) && ProcessStat.isAlive(node.pid()))
+                    .filter(node -> node.role().equals(role) && ProcessStat.isAlive(node.pid()))
                     .map(ClusterNode::pid)
                     .toList();
-            List<Long> measured = complete || role != NodeRole.WORKER
+            List<Long> measured = complete || !workers
                     ? pids
                     : IntStream.range(0, pids.size())
                             .filter(index -> index % Math.ceilDiv(pids.size(), MAX_SAMPLED_WORKERS) == 0)
                             .mapToObj(pids::get)
                             .toList();
             if (!measured.isEmpty()) {
-                byRole.put(role.getLabel(), measureProcesses(pids.size(), measured.size(), measured));
-                if (role == NodeRole.WORKER) {
+                byRole.put(role, measureProcesses(pids.size(), measured.size(), measured));
+                if (workers) {
                     byRole.put(
                             "model",
                             measureProcesses(

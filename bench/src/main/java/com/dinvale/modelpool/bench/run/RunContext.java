@@ -4,6 +4,8 @@ import com.dinvale.modelpool.bench.history.HistoryEvent;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.load.LoadGenerator;
+import com.dinvale.modelpool.bench.load.LoadTarget;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -87,6 +89,11 @@ public final class RunContext implements AutoCloseable {
                 }
             }
         });
+    }
+
+    /** Starts sending the share of generator {@code generatorIndex}. */
+    LoadGenerator startLoad(LoadTarget target, int generatorIndex, int generatorCount) {
+        return new LoadGenerator(workload, header.protocol(), target, clock, history, generatorIndex, generatorCount);
     }
 
     /** Interrupts the background tasks and waits for them. */

@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.bench.run;
 
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
-import com.dinvale.modelpool.bench.load.Gateways;
 import com.dinvale.modelpool.bench.scenario.Workload;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterSpec;
@@ -44,15 +42,6 @@ public final class RunPhases {
                 header.tls(),
                 cpuSets,
                 Map.of());
-    }
-
-    public static Gateways createGateways(ClusterManifest manifest) {
-        return new Gateways(
-                manifest.selectNodes(NodeRole.GATEWAY).stream()
-                        .map(node -> new Gateways.Endpoint(
-                                node.parseHttpAddress(), Address.parseAddress(String.valueOf(node.grpc()))))
-                        .toList(),
-                manifest.findAuthorityFile());
     }
 
     /** Waits for the pinned replicas for as long as they make progress. {@code checkProgress} may throw to end the wait. */

@@ -7,6 +7,8 @@ public enum Action {
     KILL,
     PAUSE,
     PARTITION,
+    /** SIGSTOP for a share of every period. */
+    SLOW,
     /** SIGTERM and a new start, one batch of nodes after another. */
     RESTART,
     SET_QUOTA,

@@ -7,7 +7,9 @@ import java.util.Locale;
 public enum Protocol {
     GRPC,
     REST,
-    JAVA_CLIENT;
+    JAVA_CLIENT,
+    /** gRPC without failover, to a {@code modelpool proxy} for each client service. */
+    PROXY;
 
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -19,6 +21,6 @@ public enum Protocol {
                 return protocol;
             }
         }
-        throw new InvalidInputException("protocol is '" + text + "'; it must be grpc, rest or java-client");
+        throw new InvalidInputException("protocol is '" + text + "'; it must be grpc, rest, java-client or proxy");
     }
 }

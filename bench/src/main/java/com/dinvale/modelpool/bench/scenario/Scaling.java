@@ -67,6 +67,7 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 seed,
                 source.durationS() + extensionS,
                 source.protocol(),
+                source.tls(),
                 scaledPool,
                 source.models().stream().map(this::scaleGroup).toList(),
                 source.traffic().stream().map(this::scaleTraffic).toList(),
@@ -93,7 +94,8 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 scaleRate(group.quotaRps()),
                 byCount ? group.reserveSlots() : scaleRate(group.reserveSlots()),
                 byCount ? group.minReplicas() : scaleUp(group.minReplicas()),
-                byCount || standby == null ? standby : Integer.valueOf(scaleUp(standby)));
+                byCount || standby == null ? standby : Integer.valueOf(scaleUp(standby)),
+                group.prefetch());
     }
 
     private double scaleRate(double rate) {
@@ -107,6 +109,7 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                         .map(step -> new RateStep(step.fromS(), step.rps() * scale))
                         .toList(),
                 traffic.payloadBytes(),
+                traffic.payloadP99Bytes(),
                 traffic.burstSize(),
                 traffic.zipf(),
                 traffic.reshuffleS(),
@@ -175,7 +178,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                 fault.leader(),
                 durationS,
                 fault.wipeDisk(),
-                Math.min(count, fault.batches()));
+                Math.min(count, fault.batches()),
+                fault.stoppedShare(),
+                fault.periodMs());
     }
 
     private static void drawFaults(
@@ -204,7 +209,9 @@ public record Scaling(double scale, long seed, int extensionS, int gateways) {
                     role == NodeRole.CONTROLLER && random.nextBoolean(),
                     durationS,
                     wipeDisk,
-                    1));
+                    1,
+                    0,
+                    0));
             atS += durationS + series.meanGapS() * (0.5 + random.nextDouble());
         }
     }

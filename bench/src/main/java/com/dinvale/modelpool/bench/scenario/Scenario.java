@@ -10,6 +10,7 @@ public record Scenario(
         long seed,
         double durationS,
         @Nullable Protocol protocol,
+        boolean tls,
         Pool pool,
         List<ModelGroup> models,
         List<Traffic> traffic,
@@ -23,6 +24,7 @@ public record Scenario(
      * A model, or several with the same values.
      *
      * @param count 0 for a single model that has the group's name
+     * @param prefetch null for the pool's default
      */
     public record ModelGroup(
             String name,
@@ -36,7 +38,8 @@ public record Scenario(
             double quotaRps,
             double reserveSlots,
             int minReplicas,
-            @Nullable Integer standbyReplicas) {
+            @Nullable Integer standbyReplicas,
+            @Nullable Boolean prefetch) {
         public boolean hasCriticalPriority() {
             return priority.equals("critical");
         }
@@ -49,6 +52,8 @@ public record Scenario(
     /**
      * One client service.
      *
+     * @param payloadBytes the median size
+     * @param payloadP99Bytes the 99th percentile of log-normal sizes; 0 if every payload has {@code payloadBytes}
      * @param reshuffleS 0 if popularity never changes
      * @param gatewayWeights repeated if there are more gateways
      */
@@ -56,11 +61,27 @@ public record Scenario(
             String model,
             List<RateStep> rate,
             int payloadBytes,
+            int payloadP99Bytes,
             int burstSize,
             double zipf,
             double reshuffleS,
             List<Double> gatewayWeights,
             @Nullable Retry retry) {
+        /** Log-normal sizes are cut here, below gRPC's default message limit of 4 MiB. */
+        public static final int MAX_LOG_NORMAL_BYTES = 4_000_000;
+
+        private static final double NORMAL_P99 = 2.3263478740408408;
+
+        /** Returns the standard deviation of the sizes' logarithm. */
+        public double computePayloadSigma() {
+            return payloadP99Bytes == 0 ? 0 : Math.log((double) payloadP99Bytes / payloadBytes) / NORMAL_P99;
+        }
+
+        /** Returns the payload bytes per second at the peak rate, disregarding the cut. */
+        public double computePeakByteRate() {
+            return computePeakRate() * payloadBytes * Math.exp(Math.pow(computePayloadSigma(), 2) / 2);
+        }
+
         public double computePeakRate() {
             return rate.stream().mapToDouble(RateStep::rps).max().orElse(0);
         }

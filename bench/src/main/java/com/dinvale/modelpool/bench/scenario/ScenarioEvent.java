@@ -21,6 +21,7 @@ public sealed interface ScenarioEvent {
      * @param count number of victims; in a scaled scenario it includes {@code fraction}
      * @param durationS null if the fault lasts for good
      * @param batches into how many consecutive batches a restart divides its nodes
+     * @param stoppedShare the part of every {@code periodMs} for which {@link Action#SLOW} stops a node
      */
     record Fault(
             double atS,
@@ -32,7 +33,9 @@ public sealed interface ScenarioEvent {
             boolean leader,
             @Nullable Double durationS,
             boolean wipeDisk,
-            int batches)
+            int batches,
+            double stoppedShare,
+            double periodMs)
             implements ScenarioEvent {}
 
     /**

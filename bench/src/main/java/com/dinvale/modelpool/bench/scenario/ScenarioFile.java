@@ -28,7 +28,11 @@ import tools.jackson.core.StreamReadFeature;
 public final class ScenarioFile {
     public static final List<String> BUILT_IN_NAMES = List.of(
             "month-end",
+            "month-end-production",
+            "month-end-lean",
+            "month-end-empty-disks",
             "month-end-standby",
+            "gateway-faults",
             "no-room",
             "long-tail",
             "policy-change",
@@ -48,6 +52,7 @@ public final class ScenarioFile {
     private static final double MAX_RATE = 1e9;
     private static final int MAX_COUNT = 100_000;
     private static final double MAX_MILLIS = 3_600_000;
+    private static final int MAX_PAYLOAD_BYTES = 64 << 20;
 
     private final Set<String> modelNames = new HashSet<>();
     private final double durationS;
@@ -87,7 +92,7 @@ public final class ScenarioFile {
     }
 
     private static Scenario parseScenario(Field root) {
-        root.checkKeys("name seed duration_s protocol pool models traffic events expect");
+        root.checkKeys("name seed duration_s protocol tls pool models traffic events expect");
         ScenarioFile file = new ScenarioFile(root.getChild("duration_s").readNumber(1, MAX_SECONDS));
         List<ModelGroup> models = root.getChild("models").getElements(1).stream()
                 .map(file::parseModel)
@@ -106,6 +111,7 @@ public final class ScenarioFile {
                 root.getChild("seed").readInteger(Integer.MIN_VALUE, Integer.MAX_VALUE, 1),
                 file.durationS,
                 protocol.isAbsent() ? null : protocol.readChoice(List.of(Protocol.values()), Protocol::getLabel),
+                root.getChild("tls").readBoolean(false),
                 parsePool(root.getChild("pool")),
                 models,
                 root.getChild("traffic").getElements(1).stream()
@@ -129,10 +135,11 @@ public final class ScenarioFile {
 
     private ModelGroup parseModel(Field model) {
         model.checkKeys(
-                "name count scale_count priority size_mib compute_ms load_ms deadline_ms quota_rps reserve_slots min_replicas standby_replicas");
+                "name count scale_count priority size_mib compute_ms load_ms deadline_ms quota_rps reserve_slots min_replicas standby_replicas prefetch");
         Field name = model.getChild("name");
         Field priority = model.getChild("priority");
         Field standby = model.getChild("standby_replicas");
+        Field prefetch = model.getChild("prefetch");
         if (!name.readString().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
             throw name.createError("up to 100 letters, digits, dots, underscores and hyphens");
         }
@@ -152,7 +159,8 @@ public final class ScenarioFile {
                 model.getChild("min_replicas").readInteger(0, MAX_COUNT, 0),
                 standby.isAbsent() || standby.node().asString("").equalsIgnoreCase("auto")
                         ? null
-                        : standby.readInteger(0, MAX_COUNT));
+                        : standby.readInteger(0, MAX_COUNT),
+                prefetch.isAbsent() ? null : prefetch.readBoolean(true));
         Set<String> names = new HashSet<>(Workload.listMemberNames(group));
         names.add(group.name());
         if (!Collections.disjoint(modelNames, names)) {
@@ -193,10 +201,19 @@ public final class ScenarioFile {
             throw weightsField.createError("a list with a weight above 0");
         }
         Field retry = traffic.getChild("retry");
+        Field payload = traffic.getChild("payload_bytes");
+        boolean logNormal = payload.node().isObject();
+        if (logNormal) {
+            payload.checkKeys("median p99");
+        }
+        int medianBytes = logNormal
+                ? payload.getChild("median").readInteger(1, Traffic.MAX_LOG_NORMAL_BYTES)
+                : payload.readInteger(1, MAX_PAYLOAD_BYTES, 1024);
         return new Traffic(
                 readModelName(traffic.getChild("model")),
                 steps,
-                traffic.getChild("payload_bytes").readInteger(1, 64 << 20, 1024),
+                medianBytes,
+                logNormal ? payload.getChild("p99").readInteger(medianBytes, MAX_PAYLOAD_BYTES) : 0,
                 traffic.getChild("burst_size").readInteger(1, MAX_COUNT, 1),
                 traffic.getChild("zipf").readNumber(0, 100, 0),
                 traffic.getChild("reshuffle_s").readNumber(0.001, MAX_SECONDS, 0),
@@ -220,13 +237,14 @@ public final class ScenarioFile {
                 + switch (action) {
                     case KILL -> "role count fraction holding leader duration_s wipe_disk";
                     case PAUSE, PARTITION -> "role count fraction holding leader duration_s";
+                    case SLOW -> "role count fraction holding leader duration_s stopped_share period_ms";
                     case RESTART -> "role count fraction holding leader wipe_disk batches";
                     case SET_QUOTA -> "model quota_rps";
                     case ROLL_OUT, REVOKE_PREVIOUS -> "model";
                     case RANDOM_FAULTS -> "until_s mean_gap_s max_duration_s fraction roles";
                 });
         return switch (action) {
-            case KILL, PAUSE, PARTITION, RESTART -> parseFault(event, atS, action);
+            case KILL, PAUSE, PARTITION, SLOW, RESTART -> parseFault(event, atS, action);
             case SET_QUOTA, ROLL_OUT, REVOKE_PREVIOUS ->
                 new ScenarioEvent.Change(
                         atS,
@@ -265,7 +283,9 @@ public final class ScenarioFile {
                 event.getChild("leader").readBoolean(false),
                 event.getChild("duration_s").findNumber(0, MAX_SECONDS),
                 event.getChild("wipe_disk").readBoolean(false),
-                event.getChild("batches").readInteger(1, MAX_COUNT, MAX_COUNT));
+                event.getChild("batches").readInteger(1, MAX_COUNT, MAX_COUNT),
+                action == Action.SLOW ? event.getChild("stopped_share").readNumber(0, 1) : 0,
+                action == Action.SLOW ? event.getChild("period_ms").readNumber(1, MAX_MILLIS) : 0);
     }
 
     private Expectation parseExpectation(Field expectation) {

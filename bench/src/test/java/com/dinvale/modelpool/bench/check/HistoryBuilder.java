@@ -50,6 +50,7 @@ public final class HistoryBuilder {
                 1,
                 smoke.durationS(),
                 null,
+                false,
                 smoke.pool(),
                 smoke.models(),
                 smoke.traffic(),

@@ -18,6 +18,7 @@ class ArrivalProcessTest {
                 "m",
                 List.of(new RateStep(0, 1000), new RateStep(10, 0), new RateStep(12, 100)),
                 1,
+                0,
                 1,
                 0,
                 0,

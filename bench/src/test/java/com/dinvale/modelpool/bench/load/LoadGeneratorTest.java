@@ -37,12 +37,14 @@ class LoadGeneratorTest {
             1,
             1,
             null,
+            false,
             new Scenario.Pool(1, 1, 1, 1, 1),
-            List.of(new Scenario.ModelGroup("m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null)),
+            List.of(new Scenario.ModelGroup("m", 0, false, "standard", 1, 1, 1, 60_000, 100, 0, 0, null, null)),
             List.of(new Scenario.Traffic(
                     "m",
                     List.of(new Scenario.RateStep(0, 30)),
                     64,
+                    1_000_000,
                     1,
                     0,
                     0,
@@ -76,8 +78,14 @@ class LoadGeneratorTest {
         Path file = directory.resolve(HistoryWriter.FILE_NAME);
         try (HistoryWriter writer = new HistoryWriter(file, HEADER);
                 Gateways gateways = new Gateways(List.of(new Gateways.Endpoint(address, address)), null);
-                LoadGenerator load =
-                        new LoadGenerator(HEADER.createWorkload(), Protocol.REST, gateways, clock, writer, 0, 1)) {
+                LoadGenerator load = new LoadGenerator(
+                        HEADER.createWorkload(),
+                        Protocol.REST,
+                        new LoadTarget(gateways, List.of(), List.of()),
+                        clock,
+                        writer,
+                        0,
+                        1)) {
             writer.addEvent(new HistoryEvent.Started(clock.getStartMicros(), 0, 0, 0, true));
             load.getFinished().get(90, TimeUnit.SECONDS);
         } finally {

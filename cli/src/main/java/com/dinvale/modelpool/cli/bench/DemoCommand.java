@@ -4,7 +4,7 @@ import com.dinvale.modelpool.bench.run.LocalRun;
 import com.dinvale.modelpool.bench.run.Machine;
 import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.ScenarioFile;
-import java.util.List;
+import com.dinvale.modelpool.launcher.Installation;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +38,8 @@ public final class DemoCommand implements Callable<Integer> {
                 "Month-end: invoices surge 12x at 15 s, and a tenth of the workers fail at 18 s. Receipts must stay in time.");
         return new LocalRun(
                                 scenario,
-                                options.createSettings(scale, false, false, List.of()),
+                                options.createSettings(scale),
+                                new LocalRun.Options(Installation.getCurrent(), false, null, null),
                                 options.chooseOutput("demo"),
                                 System.out)
                         .runScenario()

@@ -7,7 +7,6 @@ import com.dinvale.modelpool.bench.host.HostRun;
 import com.dinvale.modelpool.bench.scenario.Scenario;
 import com.dinvale.modelpool.bench.scenario.ScenarioFile;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "host",
         description =
-                "Run this host's part of a scenario that spans many hosts, without TLS. Compute defaults to burn and sizes to real ones.")
+                "Run this host's part of a scenario that spans many hosts. Compute defaults to burn and sizes to real ones.")
 public final class HostCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "A built-in scenario such as month-end, or a file.")
     String scenarioName = "";
@@ -72,6 +71,14 @@ public final class HostCommand implements Callable<Integer> {
             description = "List the partitions for the operator to inject, instead of replacing them with pauses.")
     boolean externalPartitions;
 
+    @Option(
+            names = "--authority-dir",
+            paramLabel = "DIR",
+            description =
+                    "With TLS: the directory of ca.crt and ca.key, the same on every host, which issues its own certificates.")
+    @Nullable
+    Path authorityDirectory;
+
     @Mixin
     ScenarioOptions options = new ScenarioOptions();
 
@@ -82,12 +89,8 @@ public final class HostCommand implements Callable<Integer> {
         Path output = options.chooseOutput(scenario.name());
         HostRun run = new HostRun(
                 scenario,
-                options.createSettings(
-                        (double) hostList.countNodes(NodeRole.WORKER)
-                                / scenario.pool().workers(),
-                        false,
-                        false,
-                        List.of()),
+                options.createSettings((double) hostList.countNodes(NodeRole.WORKER)
+                        / scenario.pool().workers()),
                 new HostRun.Options(
                         hostList,
                         name.toLowerCase(Locale.ROOT),
@@ -95,6 +98,7 @@ public final class HostCommand implements Callable<Integer> {
                         startAtUnixS,
                         startWhenReady,
                         externalPartitions,
+                        authorityDirectory,
                         output,
                         Objects.requireNonNullElse(dataDirectory, output)));
         return run.runScenario(System.out) ? 0 : 1;

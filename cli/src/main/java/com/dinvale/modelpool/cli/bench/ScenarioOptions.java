@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.bench;
 
-import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.bench.run.BenchSettings;
 import com.dinvale.modelpool.bench.scenario.Protocol;
@@ -8,7 +7,6 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,9 +31,16 @@ final class ScenarioOptions {
     @Option(
             names = "--protocol",
             paramLabel = "NAME",
-            description = "grpc, rest or java-client (default: the scenario's, or else grpc).")
+            description = "grpc, rest, java-client or proxy (default: the scenario's, or else grpc).")
     @Nullable
     String protocol;
+
+    @Option(
+            names = "--tls",
+            negatable = true,
+            description = "Use TLS on every listener, and client keys (default: as the scenario says).")
+    @Nullable
+    Boolean tls;
 
     @Option(names = "--seed", paramLabel = "N", description = "Seed of arrivals and faults (default: the scenario's).")
     @Nullable
@@ -75,7 +80,7 @@ final class ScenarioOptions {
         throw new InvalidInputException(option + " is " + text + "; it must be above 0 and at most 1000");
     }
 
-    BenchSettings createSettings(double scale, @Nullable Boolean pinCpus, boolean tls, List<Address> endpoints) {
+    BenchSettings createSettings(double scale) {
         String mode = compute == null ? null : compute.toLowerCase(Locale.ROOT);
         if (mode != null && !mode.equals("burn") && !mode.equals("wait")) {
             throw new InvalidInputException("--compute is '" + compute + "'; it must be burn or wait");
@@ -91,9 +96,7 @@ final class ScenarioOptions {
                 seed,
                 extensionS,
                 warmUpS,
-                pinCpus,
-                tls,
-                endpoints);
+                tls);
     }
 
     Path chooseOutput(String scenarioName) {

@@ -13,6 +13,9 @@ import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -106,6 +109,13 @@ public final class UpCommand implements Runnable {
     }
 
     private ClusterSpec createSpec(ClusterSpec saved) {
+        boolean useNamespaces = namespaces || saved.namespaces();
+        boolean useTls = tls || saved.tls();
+        Map<String, List<String>> nodeOptions = new HashMap<>(saved.nodeOptions());
+        if (useNamespaces && useTls) {
+            // Only this machine reaches the namespaces, so they are as open as loopback.
+            nodeOptions.putIfAbsent(NodeRole.GATEWAY.getLabel(), List.of("--allow-anonymous"));
+        }
         return new ClusterSpec(
                 requireNonNullElse(workers, saved.workers()),
                 requireNonNullElse(gateways, saved.gateways()),
@@ -115,10 +125,10 @@ public final class UpCommand implements Runnable {
                 requireNonNullElse(workerMaxModels, saved.workerMaxModels()),
                 requireNonNullElse(storeBandwidth, saved.storeBandwidth()),
                 requireNonNullElse(workerBandwidth, saved.workerBandwidth()),
-                namespaces || saved.namespaces(),
-                tls || saved.tls(),
+                useNamespaces,
+                useTls,
                 saved.cpuSets(),
-                saved.nodeOptions());
+                nodeOptions);
     }
 
     private static boolean isSettled(LocalCluster cluster) {

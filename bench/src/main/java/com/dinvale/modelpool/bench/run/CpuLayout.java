@@ -1,0 +1,105 @@
+package com.dinvale.modelpool.bench.run;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.bench.scenario.Scenario.Pool;
+import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
+import com.dinvale.modelpool.bench.scenario.Workload;
+import com.dinvale.modelpool.launcher.LocalProxies;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Divides one machine's CPUs among the roles, which in production would have machines of their own. */
+final class CpuLayout {
+    static final String GENERATOR = "generator";
+    private static final int MIN_CPUS_TO_PIN = 12;
+    private static final int CONTROLLER_CPU_COUNT = 2;
+    /** Above this many payload bytes per second, the relaying roles get a further CPU each. */
+    private static final double HIGH_BYTE_RATE = 100e6;
+
+    private CpuLayout() {}
+
+    /**
+     * Returns CPU lists by node id, role or {@link #GENERATOR}; empty if {@code allowedCpus} are too few to divide.
+     *
+     * @param gatewayCpuCount null for as many as the traffic needs and the machine has room for
+     */
+    static Map<String, String> divideCpus(
+            List<Integer> allowedCpus,
+            Workload workload,
+            boolean burn,
+            boolean proxies,
+            @Nullable Integer gatewayCpuCount) {
+        Pool pool = workload.getScenario().pool();
+        int slotCount = pool.workers() * pool.workerSlots();
+        int spareCount = allowedCpus.size() - 2 - CONTROLLER_CPU_COUNT;
+        boolean cpusPerWorker = burn && slotCount + pool.gateways() <= spareCount;
+        if (gatewayCpuCount == null
+                && !cpusPerWorker
+                && allowedCpus.size() < Math.max(MIN_CPUS_TO_PIN, 3 * pool.gateways())) {
+            return Map.of();
+        }
+        spareCount -= cpusPerWorker ? slotCount : 0;
+        boolean large = spareCount >= (cpusPerWorker ? 4 * pool.gateways() + 6 : 6 * pool.gateways());
+        double byteRate = workload.getScenario().traffic().stream()
+                .mapToDouble(Traffic::computePeakByteRate)
+                .sum();
+        int relayCount = !large ? 1 : byteRate > HIGH_BYTE_RATE ? 3 : 2;
+        int gatewayCount = Objects.requireNonNullElse(gatewayCpuCount, relayCount);
+        int proxyCount = proxies && large ? relayCount : 0;
+        int maxGatewayCount = (spareCount - (relayCount - 1) - proxyCount) / pool.gateways();
+        if (gatewayCount < 1 || gatewayCount > maxGatewayCount) {
+            if (gatewayCpuCount == null) {
+                return Map.of();
+            }
+            throw new InvalidInputException("--gateway-cpus is " + gatewayCount + "; on " + allowedCpus.size()
+                    + " CPUs it must be from 1 to " + maxGatewayCount);
+        }
+
+        Deque<Integer> cpus = new ArrayDeque<>(allowedCpus);
+        Map<String, String> sets = new HashMap<>();
+        String generatorCpus = takeCpus(cpus, relayCount + 1);
+        sets.put(GENERATOR, generatorCpus);
+        if (proxies) {
+            sets.put(LocalProxies.ROLE, proxyCount == 0 ? generatorCpus : takeCpus(cpus, proxyCount));
+        }
+        String controllerCpus = takeCpus(cpus, CONTROLLER_CPU_COUNT);
+        sets.put(NodeRole.CONTROLLER.getLabel(), controllerCpus);
+        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, takeCpus(cpus, gatewayCount)));
+        if (cpusPerWorker) {
+            workload.listNodeIds(NodeRole.WORKER).forEach(id -> sets.put(id, takeCpus(cpus, pool.workerSlots())));
+        }
+        String remainingCpus = cpus.isEmpty() ? controllerCpus : takeCpus(cpus, cpus.size());
+        sets.put(NodeRole.WORKER.getLabel(), remainingCpus);
+        sets.put(NodeRole.STORE.getLabel(), remainingCpus);
+        return sets;
+    }
+
+    private static String takeCpus(Deque<Integer> cpus, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> cpus.remove().toString())
+                .collect(Collectors.joining(","));
+    }
+
+    static String describeLayout(Map<String, String> sets) {
+        return "pinned CPUs: "
+                + Stream.of(
+                                GENERATOR,
+                                LocalProxies.ROLE,
+                                "controller",
+                                "gateway-0",
+                                sets.containsKey("worker-0") ? "worker-0" : "worker")
+                        .filter(sets::containsKey)
+                        .map(key -> key.replaceFirst("(.*)-0", "each $1") + " "
+                                + String.valueOf(sets.get(key)).split(",", -1).length)
+                        .collect(Collectors.joining(", "));
+    }
+}

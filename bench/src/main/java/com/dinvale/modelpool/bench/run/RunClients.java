@@ -1,0 +1,107 @@
+package com.dinvale.modelpool.bench.run;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.bench.Json;
+import com.dinvale.modelpool.bench.history.RunHeader;
+import com.dinvale.modelpool.bench.load.Gateways;
+import com.dinvale.modelpool.bench.load.LoadGenerator;
+import com.dinvale.modelpool.bench.load.LoadTarget;
+import com.dinvale.modelpool.bench.scenario.Protocol;
+import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
+import com.dinvale.modelpool.bench.scenario.Workload;
+import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.LocalProxies;
+import com.dinvale.modelpool.launcher.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** What one host's client services need to call a cluster: a key each under TLS, and a proxy each if the run has proxies. */
+public final class RunClients implements AutoCloseable {
+    private static final Duration KEY_TIMEOUT = Duration.ofMinutes(10);
+
+    private final RunContext context;
+    private final ClusterManifest manifest;
+    private final LocalProxies proxies;
+    private final List<String> clientKeys = new ArrayList<>();
+    private @Nullable Gateways gateways;
+
+    /** Starts nothing yet. The proxies log to {@code clusterDirectory}, and run on {@code proxyCpus} unless it is null. */
+    public RunClients(RunContext context, ClusterManifest manifest, Path clusterDirectory, @Nullable String proxyCpus) {
+        this.context = context;
+        this.manifest = manifest;
+        RunHeader header = context.getHeader();
+        proxies = new LocalProxies(
+                manifest,
+                clusterDirectory,
+                header.protocol() == Protocol.PROXY
+                        ? header.scenario().traffic().size()
+                        : 0,
+                proxyCpus);
+    }
+
+    /** Creates the keys and starts the proxies. The controllers may still be starting. */
+    public void prepareClients(AdminClient admin) {
+        if (context.getHeader().tls()) {
+            context.getWorkload().getScenario().traffic().forEach(traffic -> clientKeys.add(createKey(admin, traffic)));
+        }
+        proxies.startProxies();
+    }
+
+    private String createKey(AdminClient admin, Traffic traffic) {
+        List<String> models = context.getWorkload().selectModels(traffic.model()).stream()
+                .map(Workload.Model::name)
+                .toList();
+        AtomicReference<AdminReply> reply = new AtomicReference<>(new AdminReply(0, "no reply"));
+        Polling.waitUntil(KEY_TIMEOUT, () -> "a client key for " + traffic.model() + ": " + reply.get(), () -> {
+            try {
+                // An attempt with an unknown outcome may have taken its name.
+                reply.set(admin.sendRequest(
+                        "POST",
+                        "/v1/keys",
+                        Json.MAPPER.writeValueAsString(
+                                Map.of("name", "bench-" + UUID.randomUUID(), "models", models))));
+                return Objects.requireNonNull(reply.get()).status() < 500;
+            } catch (OperationFailedException e) {
+                return false;
+            }
+        });
+        return Objects.requireNonNull(reply.get()).requireSuccess().path("key").asString();
+    }
+
+    public List<ClusterNode> listProxies() {
+        return proxies.getNodes();
+    }
+
+    /** Starts the share of generator {@code generatorIndex}, once the proxies are ready. */
+    public LoadGenerator startLoad(int generatorIndex, int generatorCount) {
+        proxies.waitUntilReady();
+        gateways = new Gateways(
+                manifest.selectNodes(NodeRole.GATEWAY).stream()
+                        .map(node -> new Gateways.Endpoint(node.parseHttpAddress(), node.parseGrpcAddress()))
+                        .toList(),
+                manifest.findAuthorityFile());
+        List<Address> proxyAddresses =
+                proxies.getNodes().stream().map(ClusterNode::parseGrpcAddress).toList();
+        return context.startLoad(new LoadTarget(gateways, clientKeys, proxyAddresses), generatorIndex, generatorCount);
+    }
+
+    @Override
+    public void close() {
+        if (gateways != null) {
+            gateways.close();
+        }
+        RunPhases.runUninterruptibly(proxies::close);
+    }
+}
