@@ -82,8 +82,7 @@ final class ClientService {
         long seed = new SplittableRandom(context.workload().getScenario().seed()).nextLong();
         List<Model> models = context.workload().selectModels(traffic.model());
         idPrefix = globalStream + "-";
-        arrivals = new ArrivalProcess(
-                traffic, share, clock, seed + globalStream, clock.readMicros() + RunClock.SECOND / 2);
+        arrivals = new ArrivalProcess(traffic, share, clock, seed + globalStream, clock.readMicros());
         popularity = new Popularity(traffic, models, seed + ((long) trafficIndex << 32));
         payloads = new Payloads(traffic, seed, globalStream);
         gatewayRandom = new SplittableRandom(seed - 1 - globalStream);
@@ -110,7 +109,19 @@ final class ClientService {
 
     /** Starts the load. The future completes once the scenario has ended and every request with it. */
     CompletableFuture<Void> start() {
-        loop.execute(this::runTick);
+        sender.getConnected()
+                .thenRunAsync(
+                        () -> {
+                            // The warm-up's arrivals up to now are dropped. Measured ones never are.
+                            long fromMicros =
+                                    Math.min(clock.readMicros() + RunClock.SECOND / 2, clock.getStartMicros());
+                            long droppedMicros;
+                            do {
+                                droppedMicros = arrivals.advanceUntil(fromMicros);
+                            } while (droppedMicros != RunClock.NEVER);
+                            runTick();
+                        },
+                        loop);
         return finished;
     }
 

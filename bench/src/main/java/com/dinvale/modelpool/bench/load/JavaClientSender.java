@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends through the project's Java client, which chooses gateways, fails over and keeps its own deadline timer. */
@@ -68,6 +69,11 @@ final class JavaClientSender implements Sender {
                                 ? readElement(result.outputs().getFirst())
                                 : "");
         }
+    }
+
+    @Override
+    public CompletableFuture<Void> getConnected() {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

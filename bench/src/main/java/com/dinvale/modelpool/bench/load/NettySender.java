@@ -15,21 +15,26 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends over gRPC or REST. It opens another connection whenever the open ones are full, so no request waits for one. */
+/** Sends over gRPC or REST. It opens further connections whenever the open ones are full. */
 final class NettySender implements Sender {
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final int MAX_CONNECTIONS_PER_GATEWAY = 8192;
     private static final int MAX_INITIAL_CONNECTIONS = 512;
+    /** Per gateway. Without a limit, the CPU time of handshakes delays replies, which opens still more connections. */
+    private static final int MAX_OPENING_CONNECTIONS = 4;
 
     private final Protocol protocol;
     /** Null if the only destination is a proxy. */
@@ -39,6 +44,7 @@ final class NettySender implements Sender {
     private final EventLoop loop;
     private final @Nullable SslContext tls;
     private final List<Pool> pools;
+    private final CompletableFuture<Void> connected;
 
     static NettySender createForGateways(
             Protocol protocol, Gateways gateways, @Nullable String clientKey, EventLoop loop, double peakConcurrency) {
@@ -71,10 +77,11 @@ final class NettySender implements Sender {
                 ? null
                 : createTlsContext(authorityFile, protocol == Protocol.GRPC ? "h2" : "http/1.1");
         pools = IntStream.range(0, addresses.size())
-                .mapToObj(index -> new Pool(index, addresses.get(index)))
+                .mapToObj(index -> new Pool(index, addresses.get(index), initialCount))
                 .toList();
-        loop.execute(
-                () -> pools.forEach(pool -> IntStream.range(0, initialCount).forEach(index -> pool.openConnection())));
+        connected =
+                CompletableFuture.allOf(pools.stream().map(pool -> pool.filled).toArray(CompletableFuture[]::new));
+        loop.execute(() -> pools.forEach(Pool::dispatchCalls));
     }
 
     private static SslContext createTlsContext(Path authorityFile, String applicationProtocol) {
@@ -98,13 +105,21 @@ final class NettySender implements Sender {
     }
 
     @Override
+    public CompletableFuture<Void> getConnected() {
+        return connected;
+    }
+
+    @Override
     public boolean selectsGateways() {
         return gateways == null;
     }
 
     @Override
     public void close() {
-        pools.forEach(Pool::retireConnections);
+        for (Pool pool : pools) {
+            pool.waitingCalls.clear();
+            pool.retireConnections();
+        }
     }
 
     /** The connections to one gateway or proxy. */
@@ -116,9 +131,16 @@ final class NettySender implements Sender {
         /** Connections that had room when they were added; the most recently used is first. */
         private final ArrayDeque<Connection> available = new ArrayDeque<>();
 
+        private final Set<Connection> opening = new HashSet<>();
+        /** Each takes the next connection that has room, new or not. */
+        private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
+
+        private final CompletableFuture<Void> filled = new CompletableFuture<>();
+        private int unopenedInitialCount;
         private int silenceCount;
 
-        Pool(int gateway, Address address) {
+        Pool(int gateway, Address address, int initialCount) {
+            unopenedInitialCount = initialCount;
             this.gateway = gateway;
             this.address = address;
             socketAddress = new InetSocketAddress(address.host(), address.port());
@@ -129,29 +151,62 @@ final class NettySender implements Sender {
                 silenceCount = gateways.getSilenceCount(gateway);
                 retireConnections();
             }
-            Connection connection = available.peek();
-            while (connection != null && !connection.hasRoom()) {
-                available.remove().listed = false;
-                connection = available.peek();
+            waitingCalls.add(call);
+            dispatchCalls();
+        }
+
+        private void dispatchCalls() {
+            while (!waitingCalls.isEmpty() && !available.isEmpty()) {
+                if (!available.element().hasRoom()) {
+                    available.remove().listed = false;
+                } else if (waitingCalls.element().done) {
+                    waitingCalls.remove();
+                } else {
+                    available.element().sendCall(waitingCalls.remove());
+                }
             }
-            if (connection == null && connections.size() >= MAX_CONNECTIONS_PER_GATEWAY) {
-                loop.execute(() -> call.complete(ReplyCode.TRANSPORT_ERROR));
-                return;
+            while (opening.size() < MAX_OPENING_CONNECTIONS
+                    && connections.size() < MAX_CONNECTIONS_PER_GATEWAY
+                    && (unopenedInitialCount > 0
+                            || opening.size()
+                                    < Math.min(
+                                            waitingCalls.size(),
+                                            protocol == Protocol.GRPC ? 1 : MAX_OPENING_CONNECTIONS))) {
+                unopenedInitialCount = Math.max(0, unopenedInitialCount - 1);
+                openConnection();
             }
-            (connection == null ? openConnection() : connection).sendCall(call);
+            if (opening.isEmpty()) {
+                filled.complete(null);
+            }
         }
 
         private void retireConnections() {
+            opening.clear();
             List.copyOf(connections).forEach(Connection::retire);
         }
 
-        private Connection openConnection() {
+        /** Ends the opening of {@code connection}, unless it was retired meanwhile. */
+        private void finishOpening(Connection connection, boolean success) {
+            if (!opening.remove(connection)) {
+                return;
+            }
+            if (success) {
+                offerConnection(connection);
+            } else {
+                List<Call> failedCalls = List.copyOf(waitingCalls);
+                waitingCalls.clear();
+                failedCalls.forEach(call -> call.complete(ReplyCode.TRANSPORT_ERROR));
+            }
+            dispatchCalls();
+        }
+
+        private void openConnection() {
             Connection connection = protocol == Protocol.GRPC
                     ? new GrpcConnection(this, loop, address, tls != null, authorization)
                     : new RestConnection(this, loop, address, authorization);
             connections.add(connection);
-            offerConnection(connection);
-            ChannelFuture connected = new Bootstrap()
+            opening.add(connection);
+            ChannelFuture socket = new Bootstrap()
                     .group(loop)
                     .channel(EpollSocketChannel.class)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -170,20 +225,27 @@ final class NettySender implements Sender {
                         }
                     })
                     .connect(socketAddress);
-            connected
-                    .channel()
+            socket.addListener(_ -> {
+                SslHandler handler = socket.channel().pipeline().get(SslHandler.class);
+                Future<?> opened = socket.isSuccess() && handler != null ? handler.handshakeFuture() : socket;
+                opened.addListener(_ -> loop.execute(() -> finishOpening(connection, opened.isSuccess())));
+            });
+            socket.channel()
                     .closeFuture()
-                    .addListener(closed -> loop.execute(() -> {
+                    .addListener(_ -> loop.execute(() -> {
                         connections.remove(connection);
                         connection.handleClose();
+                        dispatchCalls();
                     }));
-            return connection;
         }
 
         void offerConnection(Connection connection) {
             if (!connection.listed) {
                 connection.listed = true;
                 available.push(connection);
+                if (!waitingCalls.isEmpty()) {
+                    loop.execute(this::dispatchCalls);
+                }
             }
         }
     }
