@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.transport;
 
 import com.dinvale.modelpool.api.Scheduler;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -63,6 +65,30 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+    }
+
+    /**
+     * Moves {@code channel} to this loop once its current event is handled. Its handlers keep getting events until then,
+     * and must have no timers or tasks on the old loop. The future fails if the channel closes first; otherwise it
+     * completes on this loop, before the next read.
+     */
+    public CompletableFuture<Channel> adoptChannel(Channel channel) {
+        CompletableFuture<Channel> adopted = new CompletableFuture<>();
+        channel.deregister().addListener(deregistered -> {
+            if (!channel.isActive() || eventLoop.isShuttingDown()) {
+                channel.close();
+                adopted.completeExceptionally(new IOException("connection closed"));
+                return;
+            }
+            eventLoop.register(channel.newPromise().addListener(registered -> {
+                if (registered.isSuccess()) {
+                    adopted.complete(channel);
+                } else {
+                    adopted.completeExceptionally(registered.cause());
+                }
+            }));
+        });
+        return adopted;
     }
 
     /** Closes every channel of the loop and stops its thread. Must be called from another thread. */

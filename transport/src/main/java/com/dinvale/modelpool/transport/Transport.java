@@ -4,21 +4,35 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens listeners and connections on one event loop, under one node's security settings. */
 public final class Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+
+    /** Reads grow to four times Netty's default limit on a connection that fills them. */
+    private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(64, 2048, 256 << 10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final NodeLoop loop;
     private final Security security;
@@ -46,9 +60,14 @@ public final class Transport {
         return security;
     }
 
+    /** Runs {@code task} on the thread that does this process's TLS handshakes, for example to set its priority. */
+    public static void runOnHandshakeThread(Runnable task) {
+        TlsHandshake.LOOP.execute(task);
+    }
+
     /**
-     * Listens on {@code address}, and passes each connection to {@code initializer}, after the TLS handler if there is
-     * one. Connections beyond {@code maxConnections} are closed at once. May be called from any thread.
+     * Listens on {@code address}, and passes each connection to {@code initializer} on the loop, after its TLS handshake
+     * if there is one. Connections beyond {@code maxConnections} are closed at once. May be called from any thread.
      */
     public Listener listen(
             Address address, TlsCredentials.Usage usage, int maxConnections, Consumer<Channel> initializer) {
@@ -56,18 +75,16 @@ public final class Transport {
         security.checkListener(socketAddress);
         AtomicInteger connectionCount = new AtomicInteger();
         ServerBootstrap bootstrap = new ServerBootstrap()
-                .group(loop.getEventLoop())
+                .group(loop.getEventLoop(), selectFirstLoop(loop))
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(createInitializer(channel -> {
                     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
                     if (connectionCount.incrementAndGet() > maxConnections) {
                         channel.close();
-                        return;
+                    } else {
+                        initializeChannel(channel, usage, loop, initializer);
                     }
-                    addTls(channel, usage);
-                    initializer.accept(channel);
                 }));
         // On the loop, registering and binding both complete before they return.
         return loop.callAndWait(() -> {
@@ -82,43 +99,79 @@ public final class Transport {
         });
     }
 
-    /** Connects to another node. The future completes on the loop once TCP is connected; TLS may still be pending. */
     public CompletableFuture<Channel> connect(Address address, Consumer<Channel> initializer) {
+        return connect(address, loop, initializer);
+    }
+
+    /**
+     * Connects to another node. {@code initializer} runs on {@code targetLoop}, and the future completes there once the
+     * connection is open and its TLS handshake, if there is one, has finished.
+     */
+    public CompletableFuture<Channel> connect(Address address, NodeLoop targetLoop, Consumer<Channel> initializer) {
+        CompletableFuture<Channel> initialized = new CompletableFuture<>();
         Bootstrap bootstrap = new Bootstrap()
-                .group(loop.getEventLoop())
+                .group(selectFirstLoop(targetLoop))
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .option(ChannelOption.SO_KEEPALIVE, true)
-                .handler(createInitializer(channel -> {
-                    addTls(channel, TlsCredentials.Usage.NODE_CLIENT);
-                    initializer.accept(channel);
-                }));
+                .handler(createInitializer(
+                        channel -> initializeChannel(channel, TlsCredentials.Usage.NODE_CLIENT, targetLoop, initializer)
+                                .whenComplete((ready, cause) -> completeFuture(initialized, ready, cause))));
         CompletableFuture<Channel> result = new CompletableFuture<>();
         NameResolver.resolveAddress(address)
-                .whenCompleteAsync(
-                        (resolved, failure) -> {
-                            if (failure != null) {
-                                result.completeExceptionally(failure.getCause());
-                                return;
-                            }
-                            ChannelFuture connected = bootstrap.connect(resolved);
-                            connected.addListener(done -> loop.execute(() -> {
-                                if (done.isSuccess()) {
-                                    result.complete(connected.channel());
-                                } else {
-                                    result.completeExceptionally(done.cause());
-                                }
-                            }));
-                        },
-                        loop);
+                .thenComposeAsync(resolved -> connectSocket(bootstrap, resolved), selectFirstLoop(targetLoop))
+                .thenCompose(connected -> initialized)
+                .whenCompleteAsync((channel, cause) -> completeFuture(result, channel, cause), targetLoop);
         return result;
     }
 
-    private void addTls(Channel channel, TlsCredentials.Usage usage) {
-        TlsCredentials credentials = security.getCredentials();
-        if (credentials != null) {
-            channel.pipeline().addLast(credentials.createHandler(usage, channel.alloc()));
+    private static CompletableFuture<Channel> connectSocket(Bootstrap bootstrap, InetSocketAddress address) {
+        CompletableFuture<Channel> result = new CompletableFuture<>();
+        ChannelFuture connected = bootstrap.connect(address);
+        connected.addListener(done -> completeFuture(result, connected.channel(), done.cause()));
+        return result;
+    }
+
+    private static void completeFuture(CompletableFuture<Channel> future, Channel channel, @Nullable Throwable cause) {
+        if (cause == null) {
+            future.complete(channel);
+        } else {
+            future.completeExceptionally(cause instanceof CompletionException ? cause.getCause() : cause);
         }
+    }
+
+    private EventLoop selectFirstLoop(NodeLoop targetLoop) {
+        return (security.getCredentials() == null ? targetLoop : TlsHandshake.LOOP).getEventLoop();
+    }
+
+    private CompletableFuture<Channel> initializeChannel(
+            Channel channel, TlsCredentials.Usage usage, NodeLoop targetLoop, Consumer<Channel> initializer) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setRecvByteBufAllocator(READ_SIZES);
+        TlsCredentials credentials = security.getCredentials();
+        if (credentials == null) {
+            initializer.accept(channel);
+            return CompletableFuture.completedFuture(channel);
+        }
+        TlsHandshake handshake = new TlsHandshake(channel, targetLoop, initializer);
+        if (usage != TlsCredentials.Usage.NODE_CLIENT && !handshake.tryAdmit()) {
+            channel.close();
+            return CompletableFuture.failedFuture(new IOException("too many TLS handshakes are under way"));
+        }
+        CompletableFuture<Channel> result = handshake.start(credentials.createHandler(usage, channel.alloc()));
+        if (usage == TlsCredentials.Usage.NODE_CLIENT || usage == TlsCredentials.Usage.NODE_SERVER) {
+            result.whenComplete((ready, cause) -> {
+                if (cause instanceof SSLException) {
+                    LOG.warn("the TLS handshake with {} failed: {}", channel.remoteAddress(), describeFailure(cause));
+                }
+            });
+        }
+        return result;
+    }
+
+    /** BoringSSL's own message only says that a certificate was rejected; the cause says why. */
+    private static String describeFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
     }
 
     private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

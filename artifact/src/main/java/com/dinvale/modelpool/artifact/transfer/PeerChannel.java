@@ -9,7 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.*;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -34,7 +33,6 @@ final class PeerChannel<R extends MessageLite> extends ChannelInboundHandlerAdap
     private static final int PREFIX_BYTES = 8;
     private static final int MAX_HEADER_BYTES = 1 << 20;
     private static final int MIN_READ_BYTES = 1 << 10;
-    private static final int MAX_TLS_READ_BYTES = 256 << 10;
 
     /** The events of the connection. An exception from a method closes it. */
     interface Listener<R> {
@@ -82,13 +80,9 @@ final class PeerChannel<R extends MessageLite> extends ChannelInboundHandlerAdap
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        boolean encrypted = context.pipeline().get(SslHandler.class) != null;
-        context.channel()
-                .config()
-                .setRecvByteBufAllocator(
-                        encrypted
-                                ? new AdaptiveRecvByteBufAllocator(64, 32 << 10, MAX_TLS_READ_BYTES)
-                                : new InPlaceAllocator());
+        if (context.pipeline().get(SslHandler.class) == null) {
+            context.channel().config().setRecvByteBufAllocator(new InPlaceAllocator());
+        }
     }
 
     @Override

@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Health and {@code /metrics}, which every node serves. Any other path is answered with 404. */
 public final class NodeEndpoints implements HttpHandler {
+    private static final ProcessHandle PROCESS = ProcessHandle.current();
+
     private final Executor scrapeExecutor = new ThreadPoolExecutor(
             0,
             1,
@@ -65,6 +68,10 @@ public final class NodeEndpoints implements HttpHandler {
                 });
     }
 
+    private static double readCpuSeconds(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+    }
+
     /** The registry is created by the first scrape, which keeps it out of a node's start-up. */
     private synchronized FullHttpResponse scrapeMetrics() {
         if (registry == null) {
@@ -72,7 +79,9 @@ public final class NodeEndpoints implements HttpHandler {
             new JvmMemoryMetrics().bindTo(registry);
             new JvmThreadMetrics().bindTo(registry);
             new FileDescriptorMetrics().bindTo(registry);
-            new ProcessorMetrics().bindTo(registry);
+            FunctionCounter.builder("process.cpu.seconds", PROCESS, NodeEndpoints::readCpuSeconds)
+                    .description("User and system CPU time of this process")
+                    .register(registry);
             TlsCredentials credentials = security.getCredentials();
             if (credentials != null) {
                 Gauge.builder(

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.transport.link;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -8,12 +9,14 @@ import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The sending half of a framed connection, confined to its event loop. Writes of one loop iteration share a system call.
+ * The sending half of a framed connection. Its methods are called on the transport's loop, and hand their work to the
+ * connection's loop if that is another one. Writes of one loop iteration share a system call.
  *
- * <p>Messages arrive in order, with one exception: a message whose payload exceeds {@link #FRAGMENT_BYTES} travels in
- * fragments, and later messages with small payloads overtake it.
+ * <p>Messages arrive in order, with one exception on a link that is not a {@linkplain #getPayloadPriority payload link}:
+ * a message whose payload exceeds {@link #FRAGMENT_BYTES} travels in fragments, and later small messages overtake it.
  *
  * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. The body of a whole message, or the
  * concatenation of its fragments, is a 4-byte header length, the protobuf header and the payload.
@@ -29,15 +32,26 @@ public final class Link<S extends MessageLite> {
     /** A peer that lets more than this accumulate does not read, and loses its link. */
     private static final long MAX_PENDING_BYTES = 2L * MAX_MESSAGE_BYTES;
 
+    /** On a payload link nothing overtakes, so a fragment only bounds the time before the loop serves other links. */
+    private static final int PAYLOAD_LINK_FRAGMENT_BYTES = 256 << 10;
+
     private final Channel channel;
+    private final @Nullable Priority payloadPriority;
     private final Queue<ByteBuf> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
     private long largeBodyBytes;
     private boolean flushScheduled;
     private boolean closing;
+    private volatile boolean closedLocally;
 
-    Link(Channel channel) {
+    Link(Channel channel, @Nullable Priority payloadPriority) {
         this.channel = channel;
+        this.payloadPriority = payloadPriority;
+    }
+
+    /** Returns the priority whose large payloads this link carries, or null if it is a node's main link to its peer. */
+    public @Nullable Priority getPayloadPriority() {
+        return payloadPriority;
     }
 
     public void send(S message) {
@@ -46,6 +60,14 @@ public final class Link<S extends MessageLite> {
 
     /** Takes ownership of {@code payload}. On a closed link, the message is dropped. */
     public void send(S message, ByteBuf payload) {
+        if (channel.eventLoop().inEventLoop()) {
+            writeMessage(message, payload);
+        } else {
+            channel.eventLoop().execute(() -> writeMessage(message, payload));
+        }
+    }
+
+    private void writeMessage(S message, ByteBuf payload) {
         byte[] header = message.toByteArray();
         int bodyBytes = Integer.BYTES + header.length + payload.readableBytes();
         if (!acceptBytes(bodyBytes)) {
@@ -53,7 +75,7 @@ public final class Link<S extends MessageLite> {
             return;
         }
 
-        if (payload.readableBytes() > FRAGMENT_BYTES) {
+        if (payload.readableBytes() > FRAGMENT_BYTES || (payloadPriority != null && !largeBodies.isEmpty())) {
             ByteBuf head = channel.alloc()
                     .ioBuffer(Integer.BYTES + header.length)
                     .writeInt(header.length)
@@ -61,7 +83,7 @@ public final class Link<S extends MessageLite> {
             largeBodies.add(channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload));
             largeBodyBytes += bodyBytes;
         } else {
-            ByteBuf frame = startFrame(channel.alloc(), WHOLE, bodyBytes)
+            ByteBuf frame = startFrame(channel.alloc(), bodyBytes)
                     .writeInt(header.length)
                     .writeBytes(header);
             frame.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
@@ -74,12 +96,12 @@ public final class Link<S extends MessageLite> {
     /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
     public static ByteBuf encodeFrame(MessageLite message) {
         byte[] header = message.toByteArray();
-        return startFrame(ByteBufAllocator.DEFAULT, WHOLE, Integer.BYTES + header.length)
+        return startFrame(ByteBufAllocator.DEFAULT, Integer.BYTES + header.length)
                 .writeInt(header.length)
                 .writeBytes(header);
     }
 
-    /** Sends a frame from {@link #encodeFrame} without copying it or taking ownership. */
+    /** Sends a frame from {@link #encodeFrame} on a main link, without copying it or taking ownership. */
     public void sendFrame(ByteBuf frame) {
         if (acceptBytes(frame.readableBytes())) {
             channel.write(frame.retainedDuplicate(), channel.voidPromise());
@@ -92,14 +114,14 @@ public final class Link<S extends MessageLite> {
         if (getPendingBytes() + byteCount > MAX_PENDING_BYTES) {
             close();
         }
-        return !closing;
+        return !closing && !closedLocally;
     }
 
-    private static ByteBuf startFrame(ByteBufAllocator allocator, byte kind, int bodyBytes) {
+    private static ByteBuf startFrame(ByteBufAllocator allocator, int bodyBytes) {
         return allocator
                 .ioBuffer(FRAME_PREFIX_BYTES + bodyBytes)
                 .writeInt(bodyBytes)
-                .writeByte(kind);
+                .writeByte(WHOLE);
     }
 
     /** Returns approximately how many bytes wait for room in the socket. */
@@ -113,14 +135,17 @@ public final class Link<S extends MessageLite> {
 
     /** Writes what the socket accepts at once, and closes the link. No message is delivered afterwards. */
     public void close() {
-        if (!closing) {
-            discardWrites();
-            channel.eventLoop().execute(() -> channel.flush().close());
+        if (!closedLocally) {
+            closedLocally = true;
+            channel.eventLoop().execute(() -> {
+                discardWrites();
+                channel.flush().close();
+            });
         }
     }
 
-    boolean isClosing() {
-        return closing;
+    boolean isClosedLocally() {
+        return closedLocally;
     }
 
     void discardWrites() {
@@ -142,17 +167,19 @@ public final class Link<S extends MessageLite> {
         flushScheduled = false;
         ByteBuf body = largeBodies.peek();
         if (body != null && channel.isWritable()) {
-            int fragmentBytes = Math.min(FRAGMENT_BYTES, body.readableBytes());
-            ByteBuf frame = startFrame(
-                            channel.alloc(),
-                            fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT,
-                            fragmentBytes)
-                    .writeBytes(body, fragmentBytes);
+            int fragmentBytes = Math.min(
+                    payloadPriority == null ? FRAGMENT_BYTES : PAYLOAD_LINK_FRAGMENT_BYTES, body.readableBytes());
+            ByteBuf prefix = channel.alloc()
+                    .ioBuffer(FRAME_PREFIX_BYTES)
+                    .writeInt(fragmentBytes)
+                    .writeByte(fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT);
+            ByteBuf fragment = body.readRetainedSlice(fragmentBytes);
             largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
                 largeBodies.remove().release();
             }
-            channel.write(frame, channel.voidPromise());
+            channel.write(prefix, channel.voidPromise());
+            channel.write(fragment, channel.voidPromise());
         }
         channel.flush();
         if (!largeBodies.isEmpty() && channel.isWritable() && !flushScheduled) {

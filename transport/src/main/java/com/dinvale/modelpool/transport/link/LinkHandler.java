@@ -1,13 +1,18 @@
 package com.dinvale.modelpool.transport.link;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -17,77 +22,146 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The receiving half of a link: the preamble (magic, wire version, protocol code), then the frames of {@link Link}. */
+/**
+ * The receiving half of a link: the preamble, then the frames of {@link Link}. A preamble is the magic number, a 2-byte
+ * wire version, a byte that is 1 plus the {@link Priority} if the sender dialled a payload link and otherwise 0, and the
+ * protocol code.
+ */
 final class LinkHandler<R extends MessageLite, S extends MessageLite> extends ByteToMessageDecoder {
     static final int MAGIC = 0x4d504f4c;
     static final int WIRE_VERSION = 1;
     private static final String CLOSED = "connection closed";
     private static final int PREAMBLE_BYTES = 8;
     private static final int PREAMBLE_TIMEOUT_SECONDS = 10;
+
+    /** No probe passes over a payload link, so TCP finds out by itself that a firewall has dropped it. */
+    private static final int PAYLOAD_LINK_IDLE_SECONDS = 30;
+
     private static final Logger LOG = LoggerFactory.getLogger(LinkHandler.class);
 
+    private final Transport transport;
     private final int protocolCode;
     private final Parser<R> parser;
     private final Set<NodeRole> peerRoles;
-    private final LinkListener<R, S> listener;
+    private LinkListener<R, S> listener;
+    private @Nullable Priority payloadPriority;
+    private @Nullable Future<?> preambleTimeout;
+    private boolean preambleReceived;
     private @Nullable Link<S> link;
-    private @Nullable CompositeByteBuf fragments;
+    private final FrameDecoder frames = new FrameDecoder(ByteBufAllocator.DEFAULT);
     private @Nullable String failure;
     private boolean closedReported;
 
-    LinkHandler(int protocolCode, Parser<R> parser, Set<NodeRole> peerRoles, LinkListener<R, S> listener) {
+    LinkHandler(
+            Transport transport,
+            int protocolCode,
+            Parser<R> parser,
+            Set<NodeRole> peerRoles,
+            LinkListener<R, S> listener) {
+        this.transport = transport;
         this.protocolCode = protocolCode;
         this.parser = parser;
         this.peerRoles = peerRoles;
         this.listener = listener;
     }
 
+    /** Makes this a payload link, and returns the loop that its connection must be on. */
+    NodeLoop assignPayloadLoop(Priority priority) {
+        payloadPriority = priority;
+        NodeLoop ioLoop = transport.getIoLoops().selectLoop(priority);
+        if (!ioLoop.equals(transport.getLoop())) {
+            listener = new CrossLoopListener<>(transport.getLoop(), listener);
+        }
+        return ioLoop;
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        // Keeps unsent data out of the kernel, where a small message could not overtake it.
-        context.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Link.FRAGMENT_BYTES);
         context.writeAndFlush(context.alloc()
                 .ioBuffer(PREAMBLE_BYTES)
                 .writeInt(MAGIC)
                 .writeShort(WIRE_VERSION)
-                .writeShort(protocolCode));
-        var timeout = context.executor()
+                .writeByte(payloadPriority == null ? 0 : 1 + payloadPriority.getNumber())
+                .writeByte(protocolCode));
+        preambleTimeout = context.executor()
                 .schedule(
                         () -> {
-                            if (link == null) {
-                                failure = "no preamble within " + PREAMBLE_TIMEOUT_SECONDS + " s";
-                                context.close();
-                            }
+                            failure = "no preamble within " + PREAMBLE_TIMEOUT_SECONDS + " s";
+                            context.close();
                         },
                         PREAMBLE_TIMEOUT_SECONDS,
                         TimeUnit.SECONDS);
-        context.channel().closeFuture().addListener(closed -> timeout.cancel(false));
+    }
+
+    private void cancelPreambleTimeout() {
+        if (preambleTimeout != null) {
+            preambleTimeout.cancel(false);
+            preambleTimeout = null;
+        }
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-        if (failure != null || (link != null && link.isClosing())) {
+        if (failure != null || (link != null && link.isClosedLocally())) {
             input.skipBytes(input.readableBytes());
         } else if (link != null) {
-            decodeFrame(context, input);
-        } else if (input.readableBytes() >= PREAMBLE_BYTES) {
-            checkPreamble(context, input);
-            link = new Link<>(context.channel());
-            listener.onOpened(link);
+            ByteBuf body = frames.readBody(input);
+            if (body != null) {
+                try {
+                    deliverMessage(body);
+                } finally {
+                    body.release();
+                }
+            }
+        } else if (!preambleReceived && input.readableBytes() >= PREAMBLE_BYTES) {
+            preambleReceived = true;
+            cancelPreambleTimeout();
+            Priority requested = readPreamble(context, input);
+            NodeLoop loop = requested == null ? transport.getLoop() : assignPayloadLoop(requested);
+            if (loop.equals(transport.getLoop())) {
+                openLink(context.channel());
+            } else {
+                loop.adoptChannel(context.channel()).thenAccept(this::resumeDecoding);
+            }
         }
     }
 
-    private void checkPreamble(ChannelHandlerContext context, ByteBuf input) {
+    /** Frames that arrived while the connection moved to its loop are still in the decoder's buffer. */
+    private void resumeDecoding(Channel channel) {
+        try {
+            openLink(channel);
+            channelRead(channel.pipeline().context(this), Unpooled.EMPTY_BUFFER);
+        } catch (Exception e) {
+            exceptionCaught(channel.pipeline().context(this), e);
+        }
+    }
+
+    private void openLink(Channel channel) {
+        if (payloadPriority == null) {
+            // Keeps unsent data out of the kernel, where a small message could not overtake it.
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Link.FRAGMENT_BYTES);
+        } else {
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PAYLOAD_LINK_IDLE_SECONDS);
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PAYLOAD_LINK_IDLE_SECONDS * 1000);
+        }
+        link = new Link<>(channel, payloadPriority);
+        listener.onOpened(link);
+    }
+
+    /** Returns the priority of the payload link that the peer asks for, or null for a main link. */
+    private @Nullable Priority readPreamble(ChannelHandlerContext context, ByteBuf input) {
         if (input.readInt() != MAGIC) {
             throw new CorruptedFrameException("the peer is not a modelpool link, or only one side uses TLS");
         }
         int version = input.readUnsignedShort();
-        int code = input.readUnsignedShort();
+        int priorityCode = input.readUnsignedByte();
+        int code = input.readUnsignedByte();
         if (version != WIRE_VERSION || code != protocolCode) {
             throw new CorruptedFrameException("the peer speaks protocol " + code + " version " + version
                     + "; expected protocol " + protocolCode + " version " + WIRE_VERSION);
@@ -99,42 +173,9 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
                         "the peer's certificate has role " + role + "; expected " + peerRoles);
             }
         }
-    }
-
-    private void decodeFrame(ChannelHandlerContext context, ByteBuf input) {
-        if (input.readableBytes() < Link.FRAME_PREFIX_BYTES) {
-            return;
-        }
-        int bodyBytes = input.getInt(input.readerIndex());
-        byte kind = input.getByte(input.readerIndex() + Integer.BYTES);
-        int earlierBytes = kind == Link.WHOLE || fragments == null ? 0 : fragments.readableBytes();
-        if (bodyBytes <= 0
-                || bodyBytes > Link.MAX_MESSAGE_BYTES - earlierBytes
-                || kind < 0
-                || kind > Link.LAST_FRAGMENT) {
-            throw new CorruptedFrameException("frame of kind " + kind + " has " + bodyBytes
-                    + " bytes; a message has 1 to " + Link.MAX_MESSAGE_BYTES);
-        }
-        if (input.readableBytes() - Link.FRAME_PREFIX_BYTES < bodyBytes) {
-            return;
-        }
-        ByteBuf body = input.skipBytes(Link.FRAME_PREFIX_BYTES).readSlice(bodyBytes);
-        if (kind == Link.WHOLE) {
-            deliverMessage(body);
-            return;
-        }
-        CompositeByteBuf message = fragments != null
-                ? fragments
-                : context.alloc().compositeDirectBuffer(Link.MAX_MESSAGE_BYTES / Link.FRAGMENT_BYTES + 1);
-        message.addComponent(true, body.retain());
-        fragments = kind == Link.FRAGMENT ? message : null;
-        if (kind == Link.LAST_FRAGMENT) {
-            try {
-                deliverMessage(message);
-            } finally {
-                message.release();
-            }
-        }
+        return priorityCode == 0
+                ? null
+                : Objects.requireNonNullElse(Priority.forNumber(priorityCode - 1), Priority.BULK);
     }
 
     private void deliverMessage(ByteBuf body) {
@@ -178,10 +219,8 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         if (link != null) {
             link.discardWrites();
         }
-        if (fragments != null) {
-            fragments.release();
-            fragments = null;
-        }
+        cancelPreambleTimeout();
+        frames.releaseFragments();
         reportClosed(failure != null ? failure : CLOSED);
     }
 

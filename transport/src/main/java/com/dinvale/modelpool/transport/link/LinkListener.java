@@ -4,7 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Receives the events of a link, on its event loop. An exception from a method closes the link.
+ * Receives the events of a link, on the loop of its transport. An exception from a method closes the link.
  *
  * @param <R> received messages
  * @param <S> sent messages

@@ -5,7 +5,9 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
@@ -46,14 +48,30 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
                 TlsCredentials.Usage.NODE_SERVER,
                 MAX_LINKS,
                 channel -> channel.pipeline()
-                        .addLast(new LinkHandler<>(code, clientParser, clientRoles, listeners.get())));
+                        .addLast(new LinkHandler<>(transport, code, clientParser, clientRoles, listeners.get())));
     }
 
     /** Dials once. {@code listener} gets exactly one {@code onClosed}, also if the link never opens. */
     public void dial(Transport transport, Address address, LinkListener<S, C> listener) {
-        LinkHandler<S, C> handler = new LinkHandler<>(code, serverParser, Set.of(serverRole), listener);
+        connectHandler(transport, address, transport.getLoop(), createDialHandler(transport, listener));
+    }
+
+    /**
+     * Dials a payload link: its connection runs on an I/O loop of {@code priority} at both ends, while both listeners
+     * stay on their transport's loop.
+     */
+    public void dialPayloadLink(Transport transport, Address address, Priority priority, LinkListener<S, C> listener) {
+        LinkHandler<S, C> handler = createDialHandler(transport, listener);
+        connectHandler(transport, address, handler.assignPayloadLoop(priority), handler);
+    }
+
+    private LinkHandler<S, C> createDialHandler(Transport transport, LinkListener<S, C> listener) {
+        return new LinkHandler<>(transport, code, serverParser, Set.of(serverRole), listener);
+    }
+
+    private void connectHandler(Transport transport, Address address, NodeLoop loop, LinkHandler<S, C> handler) {
         transport
-                .connect(address, channel -> channel.pipeline().addLast(handler))
+                .connect(address, loop, channel -> channel.pipeline().addLast(handler))
                 .whenComplete((Channel channel, Throwable cause) -> {
                     if (cause != null) {
                         handler.reportClosed("cannot connect to " + address + ": " + cause.getMessage());

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,6 +20,8 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 
 class FramePropertiesTest {
+    private static final Transport TRANSPORT = new Transport(new NodeLoop("test"), Security.LOOPBACK);
+
     private final LinkTest.Recorder<GatewayMessage, WorkerMessage> receiver = new LinkTest.Recorder<>();
 
     @Property(tries = 200, seed = "1")
@@ -62,12 +67,12 @@ class FramePropertiesTest {
     }
 
     private static EmbeddedChannel createChannel(LinkListener<GatewayMessage, WorkerMessage> listener) {
-        return new EmbeddedChannel(new LinkHandler<>(2, GatewayMessage.parser(), Set.of(), listener));
+        return new EmbeddedChannel(new LinkHandler<>(TRANSPORT, 2, GatewayMessage.parser(), Set.of(), listener));
     }
 
     private static ByteBuf encodeStream(List<Integer> payloadSizes) {
         EmbeddedChannel channel = new EmbeddedChannel();
-        Link<GatewayMessage> link = new Link<>(channel);
+        Link<GatewayMessage> link = new Link<>(channel, null);
         payloadSizes.forEach(
                 size -> link.send(LinkTest.createMessage(size), Unpooled.wrappedBuffer(createPayload(size))));
         do {

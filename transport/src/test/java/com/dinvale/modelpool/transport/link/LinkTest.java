@@ -15,15 +15,21 @@ import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -126,11 +132,7 @@ class LinkTest {
         before.closed.get();
         assertThat(before.opened).isNotDone();
         issue("new", NodeRole.WORKER, "server");
-        Recorder<WorkerMessage, GatewayMessage> after;
-        do {
-            after = dial(client, address);
-            CompletableFuture.anyOf(after.opened, after.closed).get();
-        } while (!after.opened.isDone());
+        dialUntilOpened(client, address);
         assertThat(server.opened.get()).isNotNull();
     }
 
@@ -148,6 +150,60 @@ class LinkTest {
         assertThat(dial(client, address).opened.get(30, TimeUnit.SECONDS)).isNotNull();
         assertThatThrownBy(() -> new Security(directory.resolve("server"), false))
                 .hasMessageContaining("tls.key is not the key of tls.crt");
+    }
+
+    @Test
+    void silentConnectionsAreBoundedAndDoNotLockOutAHandshake() throws Exception {
+        Address address = listen(issue("authority", NodeRole.WORKER, "server"));
+        Security client = issue("authority", NodeRole.GATEWAY, "client");
+        List<Socket> silent = new ArrayList<>();
+        try {
+            for (int index = 0; index < 300; index++) {
+                silent.add(new Socket(address.host(), address.port()));
+            }
+            dialUntilOpened(client, address);
+            assertThat(silent).filteredOn(LinkTest::isOpen).hasSizeBetween(1, 255);
+            assertThat(server.opened.get()).isNotNull();
+        } finally {
+            for (Socket socket : silent) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void handshakeFinishesWhileTheLoopIsBlocked() throws Exception {
+        Security worker = issue("authority", NodeRole.WORKER, "server");
+        Security client = issue("authority", NodeRole.GATEWAY, "client");
+        try (NodeLoop clientLoop = new NodeLoop("client")) {
+            CompletableFuture<Void> unblocked = new CompletableFuture<>();
+            clientLoop.execute(unblocked::join);
+            CompletableFuture<Channel> accepted = new CompletableFuture<>();
+            int port = new Transport(loop, worker)
+                    .listen(new Address("localhost", 0), TlsCredentials.Usage.NODE_SERVER, 1, accepted::complete)
+                    .getPort();
+            new Transport(clientLoop, client).connect(new Address("localhost", port), channel -> {});
+            assertThat(TlsCredentials.findPeerRole(accepted.get())).isEqualTo(NodeRole.GATEWAY);
+            unblocked.complete(null);
+        }
+    }
+
+    private static boolean isOpen(Socket socket) {
+        try {
+            socket.setSoTimeout(1);
+            return socket.getInputStream().read() >= 0;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException;
+        }
+    }
+
+    private void dialUntilOpened(Security security, Address address) throws Exception {
+        Recorder<WorkerMessage, GatewayMessage> client;
+        do {
+            Thread.sleep(20);
+            client = dial(security, address);
+            CompletableFuture.anyOf(client.opened, client.closed).get();
+        } while (!client.opened.isDone());
     }
 
     private Security issue(String authority, NodeRole role, String name) {

@@ -1,0 +1,103 @@
+package com.dinvale.modelpool.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Runs one connection's TLS handshake on the process's handshake loop, and then moves the connection to the loop that
+ * uses it. All handshakes together therefore take at most one CPU, and delay no request.
+ */
+final class TlsHandshake extends ChannelInboundHandlerAdapter {
+    /** Its thread starts with the first TLS connection. */
+    static final NodeLoop LOOP = new NodeLoop("handshake");
+
+    /** At a millisecond each, these finish well before a node that dials the leader gives up, after a second. */
+    static final int MAX_ACCEPTED_COUNT = 256;
+
+    /** An accepted handshake of this age yields to a new one, so that silent peers cannot lock others out. */
+    private static final long STALE_NANOS = 1_000_000_000;
+
+    /** The unfinished handshakes of accepted connections, oldest first. Confined to {@link #LOOP}. */
+    private static final SequencedSet<TlsHandshake> ACCEPTED = new LinkedHashSet<>();
+
+    private final Channel channel;
+    private final NodeLoop targetLoop;
+    private final Consumer<Channel> initializer;
+    private final long startNanos = System.nanoTime();
+    private final Queue<Object> earlyMessages = new ArrayDeque<>(1);
+    private final CompletableFuture<Channel> result = new CompletableFuture<>();
+
+    /** {@code initializer} runs on {@code targetLoop}; the handlers that it adds then get {@code channelActive}. */
+    TlsHandshake(Channel channel, NodeLoop targetLoop, Consumer<Channel> initializer) {
+        this.channel = channel;
+        this.targetLoop = targetLoop;
+        this.initializer = initializer;
+    }
+
+    /** Counts this handshake against {@link #MAX_ACCEPTED_COUNT}, and returns false if there is no room. */
+    boolean tryAdmit() {
+        if (ACCEPTED.size() == MAX_ACCEPTED_COUNT) {
+            if (startNanos - ACCEPTED.getFirst().startNanos < STALE_NANOS) {
+                return false;
+            }
+            ACCEPTED.removeFirst().channel.close();
+        }
+        return ACCEPTED.add(this);
+    }
+
+    /** The future succeeds on the target loop, after the initializer. */
+    CompletableFuture<Channel> start(SslHandler tls) {
+        channel.pipeline().addLast(tls, this);
+        tls.handshakeFuture().addListener(handshake -> {
+            ACCEPTED.remove(this);
+            if (!handshake.isSuccess()) {
+                result.completeExceptionally(handshake.cause());
+                return;
+            }
+            targetLoop.adoptChannel(channel).thenRun(this::activateHandlers).exceptionally(cause -> {
+                channel.close();
+                result.completeExceptionally(cause.getCause());
+                return null;
+            });
+        });
+        return result;
+    }
+
+    private void activateHandlers() {
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        initializer.accept(channel);
+        context.fireChannelActive();
+        result.complete(channel);
+        for (Object message = earlyMessages.poll(); message != null; message = earlyMessages.poll()) {
+            context.fireChannelRead(message);
+        }
+        context.fireChannelReadComplete();
+        channel.pipeline().remove(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        earlyMessages.add(message);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        result.completeExceptionally(cause);
+        context.close();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        earlyMessages.forEach(ReferenceCountUtil::release);
+        earlyMessages.clear();
+    }
+}
