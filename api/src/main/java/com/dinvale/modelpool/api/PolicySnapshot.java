@@ -16,9 +16,15 @@ public final class PolicySnapshot {
     public static final PolicySnapshot NONE = new PolicySnapshot(Policy.getDefaultInstance());
 
     private final Policy policy;
+    private final int gatewayCount;
     private final Map<String, ModelPolicy> modelsByName = new LinkedHashMap<>();
 
     public PolicySnapshot(Policy policy) {
+        this(policy, policy.getGatewaysCount());
+    }
+
+    private PolicySnapshot(Policy policy, int gatewayCount) {
+        this.gatewayCount = gatewayCount;
         this.policy = policy;
         policy.getModelsList().forEach(model -> modelsByName.put(model.getName(), model));
     }
@@ -29,6 +35,11 @@ public final class PolicySnapshot {
 
     public long getRevision() {
         return policy.getRevision();
+    }
+
+    /** Returns the number of registered gateways, which an excerpt keeps although it does not list them. */
+    public int getGatewayCount() {
+        return gatewayCount;
     }
 
     public @Nullable ModelPolicy findModel(String name) {
@@ -85,7 +96,7 @@ public final class PolicySnapshot {
 
     /** Creates the excerpt for a worker that has, or is about to load, replicas of {@code modelNames}. */
     public PolicyExcerpt createExcerpt(Collection<String> modelNames) {
-        PolicyExcerpt.Builder excerpt = PolicyExcerpt.newBuilder();
+        PolicyExcerpt.Builder excerpt = PolicyExcerpt.newBuilder().setGatewayCount(gatewayCount);
         Policy.Builder part =
                 Policy.newBuilder().setClusterId(policy.getClusterId()).setRevision(getRevision());
         for (String name : modelNames) {
@@ -104,7 +115,7 @@ public final class PolicySnapshot {
      * or does not name each of {@code requiredModels}, whose approval would then be unknown.
      */
     public PolicySnapshot applyExcerpt(PolicyExcerpt excerpt, Collection<String> requiredModels) {
-        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy());
+        PolicySnapshot next = new PolicySnapshot(excerpt.getPolicy(), excerpt.getGatewayCount());
         for (String name : requiredModels) {
             if (next.findModel(name) == null && !excerpt.getAbsentModelsList().contains(name)) {
                 return this;

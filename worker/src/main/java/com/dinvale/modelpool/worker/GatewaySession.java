@@ -11,7 +11,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Connects one gateway's link to the dispatch endpoint. */
+/** Connects a gateway's main link or one of its payload links to the dispatch endpoint. */
 final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage> {
     static final Payloads<ByteBuf> PAYLOADS = new Payloads<>() {
         @Override
@@ -26,16 +26,26 @@ final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage
     };
 
     private final DispatchEndpoint<ByteBuf> endpoint;
+    private final GatewayReadiness readiness;
+    private boolean mainLink;
     private DispatchEndpoint<ByteBuf>.@Nullable Session session;
 
-    GatewaySession(DispatchEndpoint<ByteBuf> endpoint) {
+    GatewaySession(DispatchEndpoint<ByteBuf> endpoint, GatewayReadiness readiness) {
+        this.readiness = readiness;
         this.endpoint = endpoint;
     }
 
     @Override
     public void onOpened(Link<WorkerMessage> link) {
-        session = endpoint.openSession(
-                (message, payload) -> link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER));
+        mainLink = link.getPayloadPriority() == null;
+        if (mainLink) {
+            readiness.onLinkOpened();
+        }
+        session = endpoint.openSession((message, payload) -> {
+            if (mainLink || !message.hasReplicaTable()) {
+                link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER);
+            }
+        });
     }
 
     @Override
@@ -45,6 +55,9 @@ final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage
 
     @Override
     public void onClosed(String cause) {
+        if (mainLink) {
+            readiness.onLinkClosed();
+        }
         if (session != null) {
             session.close();
         }

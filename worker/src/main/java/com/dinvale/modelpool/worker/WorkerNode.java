@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.artifact.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -23,6 +24,7 @@ import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,10 @@ public final class WorkerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
 
     private final NodeLoop loop;
+    /** Carries the large payloads of models that are not critical. */
+    private final NodeLoop bulkLoop = new NodeLoop("bulk-io");
+
+    private final GatewayReadiness gatewayReadiness;
     private final NodeSettings node;
     private final WorkerSettings settings;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
@@ -71,7 +77,8 @@ public final class WorkerNode implements RunningNode {
         this.loop = loop;
         this.node = node;
         this.settings = settings;
-        Transport transport = new Transport(loop, node.security());
+        gatewayReadiness = new GatewayReadiness(loop.getNanos());
+        Transport transport = new Transport(loop, node.security(), new IoLoops(List.of(loop), List.of(bulkLoop)));
         // The ports come first: a second worker with the same options must fail before it touches the first one's
         // files.
         Transport.Listener links = LinkProtocol.createDispatch()
@@ -86,6 +93,10 @@ public final class WorkerNode implements RunningNode {
                 settings.isolation(), settings.slotCount(), node.id().hashCode());
 
         isolation.registerJvmThreads();
+        bulkLoop.execute(isolation::registerLoaderThread);
+        if (node.security().getCredentials() != null) {
+            Transport.runOnHandshakeThread(isolation::registerLoaderThread);
+        }
         artifacts = new WorkerArtifacts(
                 node,
                 settings.transfer(),
@@ -132,7 +143,7 @@ public final class WorkerNode implements RunningNode {
     }
 
     private GatewaySession createGatewaySession() {
-        return new GatewaySession(core.getEndpoint());
+        return new GatewaySession(core.getEndpoint(), gatewayReadiness);
     }
 
     private void bindMeters(MeterRegistry registry) {
@@ -144,7 +155,9 @@ public final class WorkerNode implements RunningNode {
     }
 
     private boolean isReady() {
-        return !terminating && core.getPolicy().getRevision() > 0;
+        return !terminating
+                && core.getPolicy().getRevision() > 0
+                && gatewayReadiness.isReachable(core.getPolicy().getGatewayCount(), loop.getNanos());
     }
 
     private boolean sendToLeader(NodeMessage.Builder message) {
@@ -164,6 +177,7 @@ public final class WorkerNode implements RunningNode {
         });
         drained.join();
         artifacts.close();
+        bulkLoop.close();
         loop.close();
     }
 

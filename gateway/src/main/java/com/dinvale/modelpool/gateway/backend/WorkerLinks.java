@@ -7,15 +7,15 @@ import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.Router;
-import com.dinvale.modelpool.core.routing.WorkerChannel;
 import com.dinvale.modelpool.core.routing.WorkerConnection;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
-import com.dinvale.modelpool.transport.link.LinkProtocol;
 import com.dinvale.modelpool.transport.link.PersistentLink;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps one link to every worker in the directory, and passes its events to the router. */
 final class WorkerLinks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerLinks.class);
-    private static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
     private static final long FIRST_DIAL_TIMEOUT_NANOS = 1_000_000_000;
 
     /** With a tenth of the workers down, a gateway dials about 100 times per second, however many there are. */
@@ -39,6 +38,7 @@ final class WorkerLinks implements AutoCloseable {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Router<ByteBuf> router;
+    private final DispatchChannel.Context channelContext;
     private final Map<String, WorkerLink> linksById = new HashMap<>();
     private long progressNanos;
     private boolean firstDialFinished;
@@ -50,6 +50,7 @@ final class WorkerLinks implements AutoCloseable {
     WorkerLinks(Transport transport, Router<ByteBuf> router) {
         this.transport = transport;
         this.router = router;
+        channelContext = new DispatchChannel.Context(transport, router::getPolicy, new HashSet<>());
         scheduler = transport.getLoop();
         progressNanos = scheduler.getNanos();
         reconnectNanos = progressNanos;
@@ -128,6 +129,7 @@ final class WorkerLinks implements AutoCloseable {
         private final String address;
         private final PersistentLink<GatewayMessage, WorkerMessage> dialer;
         private @Nullable WorkerConnection<ByteBuf> connection;
+        private @Nullable DispatchChannel channel;
         private long incarnation;
         private boolean listed = true;
 
@@ -141,7 +143,11 @@ final class WorkerLinks implements AutoCloseable {
             address = worker.getLinkAddress();
             incarnation = worker.getIncarnation();
             dialer = new PersistentLink<>(
-                    transport, PROTOCOL, Address.parseAddress(address), this, WorkerLinks.this::limitBackoff);
+                    transport,
+                    DispatchChannel.PROTOCOL,
+                    Address.parseAddress(address),
+                    this,
+                    WorkerLinks.this::limitBackoff);
         }
 
         /** An open link stays: a worker that only the leader has lost still serves, and needs the policy relayed. */
@@ -156,16 +162,33 @@ final class WorkerLinks implements AutoCloseable {
         @Override
         public void onOpened(Link<GatewayMessage> link) {
             progressNanos = scheduler.getNanos();
-            connection = router.connectWorker(workerId, new LinkChannel(workerId, link));
+            channel = new DispatchChannel(channelContext, Address.parseAddress(address), link, this::forwardMessage);
+            connection = router.connectWorker(workerId, channel);
         }
 
         @Override
         public void onMessage(WorkerMessage message, ByteBuf payload) {
+            checkIdentity(message.getReplicaTable().getWorkerId());
             if (!answering) {
                 reconnectNanos = 2 * answeringCount < linksById.size() ? scheduler.getNanos() : reconnectNanos;
                 answering = true;
                 answeringCount++;
             }
+            if (channel != null) {
+                channel.inspectMessage(message, payload);
+            }
+            forwardMessage(message, payload);
+        }
+
+        /** A name that is not yet up to date can lead to the worker that has inherited its old address. */
+        private void checkIdentity(String reportedId) {
+            if (!reportedId.isEmpty() && !reportedId.equals(workerId)) {
+                throw new CorruptedFrameException(
+                        "worker '" + reportedId + "' answers at " + address + "; expected '" + workerId + "'");
+            }
+        }
+
+        private void forwardMessage(WorkerMessage message, ByteBuf payload) {
             if (connection != null) {
                 connection.onMessage(message, payload);
             }
@@ -181,6 +204,10 @@ final class WorkerLinks implements AutoCloseable {
                 answeringCount--;
                 lostNanos = scheduler.getNanos();
             }
+            if (channel != null) {
+                channel.closePayloadLinks();
+                channel = null;
+            }
             WorkerConnection<ByteBuf> closed = connection;
             connection = null;
             if (closed != null) {
@@ -189,24 +216,6 @@ final class WorkerLinks implements AutoCloseable {
             if (!listed) {
                 markUnlisted();
             }
-        }
-    }
-
-    private record LinkChannel(String workerId, Link<GatewayMessage> link) implements WorkerChannel<ByteBuf> {
-        @Override
-        public void send(GatewayMessage message) {
-            link.send(message);
-        }
-
-        @Override
-        public void send(GatewayMessage message, ByteBuf payload) {
-            link.send(message, payload.retainedDuplicate());
-        }
-
-        @Override
-        public void close() {
-            LOG.warn("worker {} did not answer a probe; dialing again", workerId);
-            link.close();
         }
     }
 }

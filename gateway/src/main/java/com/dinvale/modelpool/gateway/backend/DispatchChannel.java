@@ -1,0 +1,210 @@
+package com.dinvale.modelpool.gateway.backend;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.routing.WorkerChannel;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import com.dinvale.modelpool.transport.link.LinkProtocol;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The links to one worker. Small attempts use the main link, on the routing loop. An attempt with a large input or
+ * result uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. Every message about
+ * an attempt uses the link of its {@code Dispatch}, so a {@code Cancel} never overtakes it. Confined to the routing loop.
+ * journal/node-links.md has the measurements.
+ */
+final class DispatchChannel implements WorkerChannel<ByteBuf> {
+    /** Encrypting this much takes about as long as handing it to another thread. */
+    static final int MAX_INLINE_BYTES = 32 << 10;
+
+    static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
+    private static final Logger LOG = LoggerFactory.getLogger(DispatchChannel.class);
+
+    /**
+     * What the channels of one gateway share.
+     *
+     * @param largeResultModels the models that have returned a result above {@link #MAX_INLINE_BYTES}
+     */
+    record Context(Transport transport, Supplier<PolicySnapshot> policy, Set<String> largeResultModels) {}
+
+    private final Context context;
+    private final Address address;
+    private final Link<GatewayMessage> mainLink;
+    private final BiConsumer<WorkerMessage, ByteBuf> receiver;
+    private final LongObjectMap<String> modelsByInlineAttempt = new LongObjectHashMap<>();
+    private final Map<Priority, PayloadLink> payloadLinks = new EnumMap<>(Priority.class);
+
+    /** {@code receiver} gets the replies that arrive on payload links. */
+    DispatchChannel(
+            Context context,
+            Address address,
+            Link<GatewayMessage> mainLink,
+            BiConsumer<WorkerMessage, ByteBuf> receiver) {
+        this.context = context;
+        this.address = address;
+        this.mainLink = mainLink;
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void send(GatewayMessage message) {
+        if (message.hasCancel()
+                && !modelsByInlineAttempt.containsKey(message.getCancel().getAttemptId())) {
+            for (PayloadLink link : payloadLinks.values()) {
+                if (link.attempts.containsKey(message.getCancel().getAttemptId())) {
+                    link.sendMessage(message, Unpooled.EMPTY_BUFFER);
+                }
+            }
+        } else {
+            mainLink.send(message);
+        }
+    }
+
+    @Override
+    public void send(GatewayMessage message, ByteBuf payload) {
+        Dispatch dispatch = message.getDispatch();
+        if (payload.readableBytes() <= MAX_INLINE_BYTES
+                && !context.largeResultModels().contains(dispatch.getModel())) {
+            modelsByInlineAttempt.put(dispatch.getAttemptId(), dispatch.getModel());
+            mainLink.send(message, payload.retainedDuplicate());
+        } else {
+            PayloadLink link = getPayloadLink(findPriority(dispatch.getModel()));
+            link.attempts.put(dispatch.getAttemptId(), dispatch);
+            link.sendMessage(message, payload.retainedDuplicate());
+        }
+    }
+
+    /** Must see each message of the main link before the router does. */
+    void inspectMessage(WorkerMessage message, ByteBuf payload) {
+        String model = modelsByInlineAttempt.remove(findEndedAttempt(message));
+        if (model != null && payload.readableBytes() > MAX_INLINE_BYTES) {
+            context.largeResultModels().add(model);
+        }
+        if (message.hasReplicaTable()) {
+            for (ReplicaStatus replica : message.getReplicaTable().getReplicasList()) {
+                // No critical request waits for a handshake. The other links are dialled by their first request.
+                if (findPriority(replica.getModel()) == Priority.CRITICAL) {
+                    getPayloadLink(Priority.CRITICAL);
+                }
+            }
+        }
+    }
+
+    /** Returns the id of the attempt whose last reply {@code message} is, or 0, which no attempt has. */
+    private static long findEndedAttempt(WorkerMessage message) {
+        return message.hasRefused()
+                ? message.getRefused().getAttemptId()
+                : message.getCompleted().getAttemptId();
+    }
+
+    private Priority findPriority(String modelName) {
+        ModelPolicy model = context.policy().get().findModel(modelName);
+        return model == null ? Priority.BULK : model.getPriority();
+    }
+
+    private PayloadLink getPayloadLink(Priority priority) {
+        PayloadLink link = payloadLinks.get(priority);
+        if (link == null) {
+            link = new PayloadLink(priority);
+            payloadLinks.put(priority, link);
+            PROTOCOL.dialPayloadLink(context.transport(), address, priority, link);
+        }
+        return link;
+    }
+
+    @Override
+    public void close() {
+        LOG.warn("the worker at {} did not answer a probe; dialing again", address);
+        mainLink.close();
+    }
+
+    /** The main link has closed. */
+    void closePayloadLinks() {
+        payloadLinks.values().forEach(PayloadLink::close);
+        payloadLinks.clear();
+    }
+
+    private record QueuedMessage(GatewayMessage message, ByteBuf payload) {}
+
+    private final class PayloadLink implements LinkListener<WorkerMessage, GatewayMessage> {
+        private final Priority priority;
+        private final LongObjectMap<Dispatch> attempts = new LongObjectHashMap<>();
+        /** The messages that wait for the link to open. */
+        private final List<QueuedMessage> queuedMessages = new ArrayList<>();
+
+        private @Nullable Link<GatewayMessage> link;
+        private boolean closed;
+
+        PayloadLink(Priority priority) {
+            this.priority = priority;
+        }
+
+        void sendMessage(GatewayMessage message, ByteBuf payload) {
+            if (link != null) {
+                link.send(message, payload);
+            } else {
+                queuedMessages.add(new QueuedMessage(message, payload));
+            }
+        }
+
+        void close() {
+            closed = true;
+            queuedMessages.forEach(queued -> queued.payload().release());
+            queuedMessages.clear();
+            if (link != null) {
+                link.close();
+            }
+        }
+
+        @Override
+        public void onOpened(Link<GatewayMessage> opened) {
+            link = opened;
+            if (closed) {
+                opened.close();
+            }
+            queuedMessages.forEach(queued -> opened.send(queued.message(), queued.payload()));
+            queuedMessages.clear();
+        }
+
+        @Override
+        public void onMessage(WorkerMessage message, ByteBuf payload) {
+            // Tables count only on the main link, where they cannot overtake each other.
+            if (!message.hasReplicaTable()) {
+                attempts.remove(findEndedAttempt(message));
+                receiver.accept(message, payload);
+            }
+        }
+
+        /** If attempts are lost with this link, the main link closes too, so that the router repeats them elsewhere. */
+        @Override
+        public void onClosed(String cause) {
+            if (!closed && !attempts.isEmpty()) {
+                LOG.info("the {} payload link to {} closed: {}", priority, address, cause);
+                mainLink.close();
+            }
+            close();
+            payloadLinks.remove(priority, this);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package com.dinvale.modelpool.gateway.backend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.transport.*;
+import com.dinvale.modelpool.transport.link.Link;
+import com.dinvale.modelpool.transport.link.LinkListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class DispatchChannelTest {
+    private static final byte[] SMALL = {1, 2, 3};
+    private static final byte[] LARGE = new byte[3_000_001];
+    private static final PolicySnapshot POLICY = new PolicySnapshot(Policy.newBuilder()
+            .addModels(ModelPolicy.newBuilder().setName("critical").setPriority(Priority.CRITICAL))
+            .addModels(ModelPolicy.newBuilder().setName("bulk").setPriority(Priority.BULK))
+            .build());
+
+    static {
+        new Random(1).nextBytes(LARGE);
+    }
+
+    /** A message as the worker got it. */
+    private record Received(GatewayMessage message, ByteBuf payload, Link<WorkerMessage> link) {}
+
+    private final NodeLoop gatewayLoop = new NodeLoop("gateway");
+    private final NodeLoop workerLoop = new NodeLoop("worker");
+    private final IoLoops gatewayIo = IoLoops.startLoops(gatewayLoop, 1, 1);
+    private final IoLoops workerIo = IoLoops.startLoops(workerLoop, 1, 1);
+    private final BlockingQueue<Link<WorkerMessage>> acceptedLinks = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Received> requests = new LinkedBlockingQueue<>();
+    private final BlockingQueue<byte[]> results = new LinkedBlockingQueue<>();
+    private final CompletableFuture<DispatchChannel> channel = new CompletableFuture<>();
+    private final CompletableFuture<String> mainLinkClosed = new CompletableFuture<>();
+    private Link<WorkerMessage> workerMainLink;
+
+    @Parameter
+    boolean tls;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void connect() throws Exception {
+        Transport worker = new Transport(workerLoop, createSecurity(NodeRole.WORKER), workerIo);
+        int port = DispatchChannel.PROTOCOL
+                .listen(worker, new Address("127.0.0.1", 0), FakeWorker::new)
+                .getPort();
+        Address address = new Address("127.0.0.1", port);
+        Transport gateway = new Transport(gatewayLoop, createSecurity(NodeRole.GATEWAY), gatewayIo);
+        DispatchChannel.PROTOCOL.dial(gateway, address, new LinkListener<>() {
+            @Override
+            public void onOpened(Link<GatewayMessage> link) {
+                channel.complete(new DispatchChannel(
+                        new DispatchChannel.Context(gateway, () -> POLICY, new HashSet<>()),
+                        address,
+                        link,
+                        (message, payload) -> results.add(ByteBufUtil.getBytes(payload))));
+            }
+
+            @Override
+            public void onMessage(WorkerMessage message, ByteBuf payload) {
+                channel.join().inspectMessage(message, payload);
+                results.add(ByteBufUtil.getBytes(payload));
+            }
+
+            @Override
+            public void onClosed(String cause) {
+                mainLinkClosed.complete(cause);
+            }
+        });
+        workerMainLink = acceptedLinks.take();
+        channel.get();
+    }
+
+    @AfterEach
+    void stopLoops() {
+        gatewayIo.close();
+        workerIo.close();
+        gatewayLoop.close();
+        workerLoop.close();
+    }
+
+    @Test
+    void cancelFollowsItsLargeDispatchAndTheResultReturnsWhole() throws Exception {
+        gatewayLoop.execute(() -> {
+            channel.join().send(createDispatch(1, "bulk"), Unpooled.wrappedBuffer(LARGE));
+            channel.join()
+                    .send(GatewayMessage.newBuilder()
+                            .setCancel(Cancel.newBuilder().setAttemptId(1))
+                            .build());
+        });
+        Received dispatch = requests.take();
+        assertThat(ByteBufUtil.getBytes(dispatch.payload())).isEqualTo(LARGE);
+        assertThat(requests.take().message().getCancel().getAttemptId()).isEqualTo(1);
+        sendResult(dispatch, LARGE);
+        assertThat(results.take()).isEqualTo(LARGE);
+    }
+
+    @Test
+    void blockedBulkLoopsDelayNeitherCriticalNorSmallAttempts() throws Exception {
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
+        workerIo.getBulkLoops().getFirst().execute(unblocked::join);
+        sendDispatch(1, "bulk", LARGE);
+        sendDispatch(2, "bulk", SMALL);
+        assertThat(requests.take().link()).isSameAs(workerMainLink);
+        sendDispatch(3, "critical", LARGE);
+        Received critical = requests.take();
+        assertThat(critical.link().getPayloadPriority()).isEqualTo(Priority.CRITICAL);
+        sendResult(critical, LARGE);
+        assertThat(results.take()).isEqualTo(LARGE);
+
+        unblocked.complete(null);
+        assertThat(requests.take().message()).isEqualTo(createDispatch(1, "bulk"));
+    }
+
+    @Test
+    void modelWithLargeResultsMovesToItsPayloadLink() throws Exception {
+        sendDispatch(1, "bulk", SMALL);
+        sendResult(requests.take(), LARGE);
+        assertThat(results.take()).isEqualTo(LARGE);
+        sendDispatch(2, "bulk", SMALL);
+        assertThat(requests.take().link().getPayloadPriority()).isEqualTo(Priority.BULK);
+    }
+
+    @Test
+    void criticalReplicaGetsItsLinkBeforeAnyRequest() throws Exception {
+        workerMainLink.send(WorkerMessage.newBuilder()
+                .setReplicaTable(ReplicaTable.newBuilder()
+                        .addReplicas(ReplicaStatus.newBuilder().setModel("critical")))
+                .build());
+        assertThat(acceptedLinks.take().getPayloadPriority()).isEqualTo(Priority.CRITICAL);
+    }
+
+    @Test
+    void payloadLinkThatLosesAnAttemptClosesTheMainLink() throws Exception {
+        sendDispatch(1, "bulk", LARGE);
+        requests.take().link().close();
+        assertThat(mainLinkClosed.get()).isEqualTo("connection closed");
+    }
+
+    private Security createSecurity(NodeRole role) {
+        if (!tls) {
+            return Security.LOOPBACK;
+        }
+        Path output = directory.resolve(role.getLabel());
+        new CertificateAuthority(directory.resolve("authority"))
+                .issueCertificate(role, List.of("localhost"), Duration.ofDays(1), output);
+        return new Security(output, false);
+    }
+
+    private void sendDispatch(long attemptId, String model, byte[] input) {
+        gatewayLoop.execute(() -> channel.join().send(createDispatch(attemptId, model), Unpooled.wrappedBuffer(input)));
+    }
+
+    private static void sendResult(Received request, byte[] output) {
+        long attemptId = request.message().getDispatch().getAttemptId();
+        request.link()
+                .send(
+                        WorkerMessage.newBuilder()
+                                .setCompleted(Completed.newBuilder().setAttemptId(attemptId))
+                                .build(),
+                        Unpooled.wrappedBuffer(output));
+    }
+
+    private static GatewayMessage createDispatch(long attemptId, String model) {
+        return GatewayMessage.newBuilder()
+                .setDispatch(Dispatch.newBuilder().setAttemptId(attemptId).setModel(model))
+                .build();
+    }
+
+    private final class FakeWorker implements LinkListener<GatewayMessage, WorkerMessage> {
+        private Link<WorkerMessage> link;
+
+        @Override
+        public void onOpened(Link<WorkerMessage> opened) {
+            link = opened;
+            acceptedLinks.add(opened);
+        }
+
+        @Override
+        public void onMessage(GatewayMessage message, ByteBuf payload) {
+            if (workerLoop.getEventLoop().inEventLoop()) {
+                requests.add(new Received(message, Unpooled.copiedBuffer(payload), link));
+            }
+        }
+
+        @Override
+        public void onClosed(String cause) {}
+    }
+}
