@@ -52,6 +52,15 @@ def create_models(directory: Path) -> None:
     outputs = [describe_matrix("wide", "FLOAT"), describe_matrix("narrow", "BFLOAT16")]
     save_graph(helper.make_graph(nodes, "bfloat", [describe_matrix("value", "BFLOAT16")], outputs), directory)
 
+    # ONNX Runtime itself accepts any shape for a scalar input.
+    inputs = [
+        helper.make_tensor_value_info("scalar", TensorProto.FLOAT, []),
+        helper.make_tensor_value_info("any", TensorProto.FLOAT, None),
+    ]
+    outputs = [helper.make_tensor_value_info("product", TensorProto.FLOAT, None)]
+    nodes = [helper.make_node("Mul", ["scalar", "any"], ["product"])]
+    save_graph(helper.make_graph(nodes, "ranks", inputs, outputs), directory)
+
     # Fills a matrix of the requested shape and squares it, which takes memory and time.
     one = numpy_helper.from_array(np.ones(1, np.float32))
     nodes = [
@@ -119,6 +128,25 @@ def check_bfloat(http_address: str) -> None:
     assert body.endswith(values.tobytes() + narrow), body
 
 
+def check_ranks(protocol: Any, client: Any, directory: Path) -> None:
+    scalar = np.array(2, np.float32)
+    for shape in [(), (3,), (2, 1, 3)]:
+        compare_outputs(protocol, client, directory, "ranks", {"scalar": scalar, "any": np.ones(shape, np.float32)})
+    for shape in [(1,), (3,), (1, 1)]:
+        tensors = {"scalar": np.ones(shape, np.float32), "any": scalar}
+        expect_error(protocol, client, "ranks", tensors, "BAD_REQUEST", "expected FP32 and []")
+
+
+def check_steady_memory(client: Any, directory: Path) -> None:
+    """Sends 300 MiB of outputs, in distinct shapes, through a replica with 16 MiB."""
+    for index in range(300):
+        tensors = {"scalar": np.array(2, np.float32), "any": np.ones((1 << 18) + index, np.float32)}
+        assert run_inference(tritonclient.grpc, client, "ranks", tensors).as_numpy("product")[-1] == 2
+    texts = create_matrices(2) | {"STRING": np.array([["é" * (2 << 20)] * 3], dtype=object)}
+    for _ in range(5):
+        compare_outputs(tritonclient.grpc, client, directory, "datatypes", texts)
+
+
 def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
     check_bfloat(http_address)
     features = np.random.default_rng(3).normal(scale=3, size=(5000, 4)).astype(np.float32)
@@ -134,7 +162,9 @@ def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
         expect_error(protocol, client, "greedy", {"shape": np.array([2, 3])}, "BAD_REQUEST", "MatMul")
         binary = create_matrices(2) | {"STRING": np.array([[b"\xff"]], dtype=object)}
         expect_error(protocol, client, "datatypes", binary, "BAD_REQUEST", "UTF-8")
+        check_ranks(protocol, client, directory)
 
+    check_steady_memory(client, directory)
     expect_error(protocol, client, "greedy", {"shape": np.array([8000, 8000])})
     compare_outputs(protocol, client, directory, "classifier", {"features": features})
     print("all outputs match")

@@ -3,14 +3,23 @@ package com.dinvale.modelpool.artifact;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
-/** A replica's hold on an artifact. The cache keeps the file until {@link #release}. Confined to the worker's loop. */
+/**
+ * A replica's hold on an artifact. The cache keeps the file until {@link #release}. Its futures complete on the worker's
+ * loop, never during a call, and fail with an {@code OperationFailedException}. Confined to the worker's loop.
+ */
 public interface ArtifactLease {
-    /**
-     * Completes on the worker's loop, never during {@code acquire}, with the verified file, or with an {@code
-     * OperationFailedException}. After {@link #release} it never completes.
-     */
+    /** Completes with the cached file once it is whole. That file may change at any time, so no model may load it. */
     CompletableFuture<Path> getFile();
 
-    /** Cancels the fetch, or gives up the file. Further calls have no effect. */
+    /**
+     * Copies the artifact to memory, and completes with the path of that image, which is verified and immutable. Called
+     * at most once, when the replica's memory is reserved.
+     */
+    CompletableFuture<Path> loadImage();
+
+    /** Invalidates the path of the image. Its memory is freed unless a process has opened or mapped it. */
+    void releaseImage();
+
+    /** Cancels the fetch, or gives up the file and the image. No future completes later. May be repeated. */
     void release();
 }

@@ -63,19 +63,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
 
     public ArtifactLease acquire(ApprovedArtifact artifact, Priority priority) {
         Lease lease = new Lease(artifact.getDigest());
-        lease.verified.whenCompleteAsync(
-                (path, cause) -> {
-                    if (lease.released) {
-                        return;
-                    }
-                    if (cause == null) {
-                        lease.file.complete(path);
-                    } else {
-                        lease.file.completeExceptionally(cause);
-                    }
-                },
-                workerLoop);
-        submitTask(() -> engine.acquireArtifact(artifact, priority, lease.verified));
+        submitTask(() -> engine.acquireArtifact(artifact, priority, lease.fetched));
         return lease;
     }
 
@@ -124,14 +112,32 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
 
     private final class Lease implements ArtifactLease {
         private final String digest;
-        /** Completes on the transfer loop. */
-        private final CompletableFuture<Path> verified = new CompletableFuture<>();
+        // These two complete on the transfer loop.
+        private final CompletableFuture<Path> fetched = new CompletableFuture<>();
+        private final CompletableFuture<Path> image = new CompletableFuture<>();
 
-        private final CompletableFuture<Path> file = new CompletableFuture<>();
+        private final CompletableFuture<Path> file = forwardToWorkerLoop(fetched);
         private boolean released;
 
         Lease(String digest) {
             this.digest = digest;
+        }
+
+        private CompletableFuture<Path> forwardToWorkerLoop(CompletableFuture<Path> source) {
+            CompletableFuture<Path> target = new CompletableFuture<>();
+            source.whenCompleteAsync(
+                    (path, cause) -> {
+                        if (released) {
+                            return;
+                        }
+                        if (cause == null) {
+                            target.complete(path);
+                        } else {
+                            target.completeExceptionally(cause);
+                        }
+                    },
+                    workerLoop);
+            return target;
         }
 
         @Override
@@ -140,9 +146,27 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Path> loadImage() {
+            submitTask(() -> {
+                if (fetched.state() == Future.State.FAILED) {
+                    image.completeExceptionally(fetched.exceptionNow());
+                } else {
+                    engine.loadImage(digest, image);
+                }
+            });
+            return forwardToWorkerLoop(image);
+        }
+
+        @Override
+        public void releaseImage() {
+            submitTask(() -> engine.releaseImage(digest, image));
+        }
+
+        @Override
         public void release() {
             released = true;
-            submitTask(() -> engine.releaseArtifact(digest, verified));
+            releaseImage();
+            submitTask(() -> engine.releaseArtifact(digest, fetched));
         }
     }
 }

@@ -219,11 +219,17 @@ public final class TransferFleet implements AutoCloseable {
             runOnLoop(() -> artifacts.prefetchArtifact(artifact));
         }
 
-        /** Acquires the artifact and waits for its file. */
+        /** Acquires the artifact and waits for its image, as a replica does. */
         ArtifactLease load(ApprovedArtifact artifact) {
             ArtifactLease lease = acquire(artifact, Priority.STANDARD);
-            lease.getFile().orTimeout(60, TimeUnit.SECONDS).join();
+            loadImage(lease);
             return lease;
+        }
+
+        Path loadImage(ArtifactLease lease) {
+            return loop.callAndWait(lease::loadImage)
+                    .orTimeout(60, TimeUnit.SECONDS)
+                    .join();
         }
 
         void release(ArtifactLease lease) {

@@ -1,23 +1,17 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static com.dinvale.modelpool.api.Libc.findFunction;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.BitSet;
 
-/**
- * The Linux calls that the JDK lacks. All of them share one downcall handle with four integer registers, because
- * linking a handle takes tens of milliseconds. A thread id of 0 is the calling thread.
- */
-@SuppressWarnings("restricted")
+/** The Linux calls that the JDK lacks. A thread id of 0 is the calling thread. */
 public final class Linux {
     private static final int PR_SET_TIMERSLACK = 29;
     private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
@@ -31,8 +25,6 @@ public final class Linux {
     private static final int O_CLOEXEC = 0x80000;
     private static final int CPU_MASK_WORDS = 64;
 
-    private static final MethodHandle CALL = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
     private static final MemorySegment SYSCALL = findFunction("syscall");
 
@@ -116,15 +108,7 @@ public final class Linux {
         callFunction(findFunction("close"), descriptor, 0, 0);
     }
 
-    private static MemorySegment findFunction(String name) {
-        return Linker.nativeLinker().defaultLookup().findOrThrow(name);
-    }
-
     private static int callFunction(MemorySegment function, long first, long second, long third) {
-        try {
-            return (int) CALL.invokeExact(function, first, second, third, 0L);
-        } catch (Throwable e) {
-            throw new AssertionError("a native call cannot throw", e);
-        }
+        return Libc.callFunction(function, first, second, third, 0);
     }
 }

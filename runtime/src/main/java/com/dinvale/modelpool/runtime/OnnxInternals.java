@@ -20,6 +20,7 @@ final class OnnxInternals {
     private static final Field DEFAULT_ALLOCATOR;
     private static final Field ALLOCATOR_HANDLE;
     private static final Method GET_NATIVE_HANDLE;
+    private static final Method GET_BUFFER;
     private static final Method CREATE_FROM_BUFFER;
     private static final Constructor<TensorInfo> INFO_CONSTRUCTOR;
     private static final Constructor<OnnxTensor> TENSOR_CONSTRUCTOR;
@@ -30,6 +31,7 @@ final class OnnxInternals {
             DEFAULT_ALLOCATOR = OrtEnvironment.class.getDeclaredField("defaultAllocator");
             ALLOCATOR_HANDLE = DEFAULT_ALLOCATOR.getType().getDeclaredField("handle");
             GET_NATIVE_HANDLE = OnnxTensorLike.class.getDeclaredMethod("getNativeHandle");
+            GET_BUFFER = OnnxTensor.class.getDeclaredMethod("getBuffer");
             CREATE_FROM_BUFFER = OnnxTensor.class.getDeclaredMethod(
                     "createTensorFromBuffer",
                     long.class,
@@ -51,6 +53,7 @@ final class OnnxInternals {
                     DEFAULT_ALLOCATOR,
                     ALLOCATOR_HANDLE,
                     GET_NATIVE_HANDLE,
+                    GET_BUFFER,
                     CREATE_FROM_BUFFER,
                     INFO_CONSTRUCTOR,
                     TENSOR_CONSTRUCTOR
@@ -68,21 +71,55 @@ final class OnnxInternals {
         }
     }
 
+    /** Returns a view of the native contents. The public API copies them to the heap. */
+    static ByteBuffer getContents(OnnxTensor tensor) {
+        try {
+            return tensor.getInfo().getNumElements() == 0
+                    ? ByteBuffer.allocate(0)
+                    : (ByteBuffer) GET_BUFFER.invoke(tensor);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read the contents of a tensor", e);
+        }
+    }
+
     /** Wraps the direct buffer {@code data} in a tensor of {@code type}. The public API has no unsigned types above 8 bits. */
     static OnnxTensor createTensor(OrtEnvironment environment, ByteBuffer data, long[] shape, OnnxTensorType type)
             throws OrtException {
         try {
-            long allocator = ALLOCATOR_HANDLE.getLong(DEFAULT_ALLOCATOR.get(environment));
             Object handle = CREATE_FROM_BUFFER.invoke(
-                    null, API_HANDLE.getLong(null), allocator, data, 0, (long) data.remaining(), shape, type.value);
-            return TENSOR_CONSTRUCTOR.newInstance(
-                    handle,
-                    allocator,
-                    INFO_CONSTRUCTOR.newInstance(shape, OnnxJavaType.mapFromOnnxTensorType(type), type));
+                    null,
+                    API_HANDLE.getLong(null),
+                    getAllocatorHandle(environment),
+                    data,
+                    0,
+                    (long) data.remaining(),
+                    shape,
+                    type.value);
+            return wrapHandle(environment, (Long) handle, shape, type);
         } catch (ReflectiveOperationException e) {
             if (e.getCause() instanceof OrtException failure) {
                 throw failure;
             }
+            throw new LinkageError("cannot create a tensor of type " + type, e);
+        }
+    }
+
+    static long getAllocatorHandle(OrtEnvironment environment) {
+        try {
+            return ALLOCATOR_HANDLE.getLong(DEFAULT_ALLOCATOR.get(environment));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read the native handle of the allocator", e);
+        }
+    }
+
+    /** Returns a tensor that owns the native {@code handle}. */
+    static OnnxTensor wrapHandle(OrtEnvironment environment, long handle, long[] shape, OnnxTensorType type) {
+        try {
+            return TENSOR_CONSTRUCTOR.newInstance(
+                    handle,
+                    getAllocatorHandle(environment),
+                    INFO_CONSTRUCTOR.newInstance(shape, OnnxJavaType.mapFromOnnxTensorType(type), type));
+        } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot create a tensor of type " + type, e);
         }
     }

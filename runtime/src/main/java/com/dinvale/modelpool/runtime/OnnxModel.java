@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. */
 final class OnnxModel implements Model {
@@ -30,23 +31,26 @@ final class OnnxModel implements Model {
     private final OrtSession session;
     private final Signature signature;
 
-    OnnxModel(Path artifact) {
+    OnnxModel(Path artifact) throws IOException {
         environment = OrtEnvironment.getEnvironment();
         try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
             options.setIntraOpNumThreads(1);
             options.setInterOpNumThreads(1);
             // An arena would keep the memory of the largest request for good.
             options.setCPUArenaAllocator(false);
+            // The session would keep a memory pattern for every distinct input shape, without a limit.
+            options.setMemoryPatternOptimization(false);
             // The session's error log can quote input values.
             options.setSessionLogLevel(OrtLoggingLevel.ORT_LOGGING_LEVEL_FATAL);
             session = environment.createSession(artifact.toString(), options);
+            Set<String> rankedInputs = OnnxGraph.readRankedInputs(artifact);
             signature = new Signature(
                     "onnx_onnxv1",
                     session.getInputInfo().values().stream()
-                            .map(OnnxTensors::describeNode)
+                            .map(node -> OnnxTensors.describeNode(node, rankedInputs))
                             .toList(),
                     session.getOutputInfo().values().stream()
-                            .map(OnnxTensors::describeNode)
+                            .map(node -> OnnxTensors.describeNode(node, rankedInputs))
                             .toList());
         } catch (OrtException e) {
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
@@ -100,8 +104,8 @@ final class OnnxModel implements Model {
             int elementBytes = input.dataType() == DataType.BYTES
                     ? Integer.BYTES
                     : input.dataType().getElementBytes();
-            ByteBuffer zeros =
-                    ByteBuffer.allocate(Math.multiplyExact(elementBytes, Tensor.countElements(input.name(), shape)));
+            ByteBuffer zeros = ByteBuffer.allocateDirect(
+                    Math.multiplyExact(elementBytes, Tensor.countElements(input.name(), shape)));
             inputs.add(new Tensor(input.name(), input.dataType(), shape, zeros));
         }
         return inputs;
@@ -118,7 +122,7 @@ final class OnnxModel implements Model {
                 try (OrtSession.Result result = session.run(feeds)) {
                     List<Tensor> outputs = new ArrayList<>();
                     for (Map.Entry<String, OnnxValue> output : result) {
-                        outputs.add(OnnxTensors.readOutput(output.getKey(), (OnnxTensor) output.getValue()));
+                        outputs.add(OnnxTensors.readOutput(output.getKey(), (OnnxTensor) output.getValue(), arena));
                     }
                     sink.writeOutputs(outputs);
                 }

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OrtEnvironment;
-import ai.onnxruntime.OrtException;
+import ai.onnxruntime.TensorInfo.OnnxTensorType;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -18,7 +18,9 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -29,10 +31,17 @@ import java.util.Arrays;
 @SuppressWarnings("restricted")
 final class OnnxStrings {
     // Indexes in struct OrtApi, to which later versions only append.
+    private static final int CREATE_TENSOR = 48;
     private static final int FILL_STRING_TENSOR = 52;
     private static final int GET_STRING_TENSOR_DATA_LENGTH = 53;
     private static final int GET_STRING_TENSOR_CONTENT = 54;
     private static final int API_VERSION = 1;
+
+    /** The C API numbers its element types differently from the Java API. */
+    private static final int NATIVE_STRING_TYPE = 8;
+
+    private static final int SCRATCH_CHARACTERS = 1024;
+    private static final OnnxTensorType STRING_TYPE = OnnxTensorType.ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
 
     private static final MethodHandle CALL = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -40,70 +49,78 @@ final class OnnxStrings {
 
     private OnnxStrings() {}
 
-    static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
+    static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) {
         int elementCount = Tensor.countElements(input.getName(), input.getShape());
         MemorySegment pointers = arena.allocate(ADDRESS, elementCount);
         // Each element loses its 4-byte length and gains a terminating NUL.
         MemorySegment texts = arena.allocate(input.getByteCount());
         ByteBuffer target = texts.asByteBuffer();
         ByteBuffer source = input.getData();
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        CharBuffer scratch = CharBuffer.allocate(SCRATCH_CHARACTERS);
         for (int index = 0; index < elementCount; index++) {
             int byteCount = source.getInt();
             ByteBuffer element = source.slice(source.position(), byteCount);
             source.position(source.position() + byteCount);
-            if (!isText(element)) {
+            if (!isText(element, decoder, scratch)) {
                 throw new InvalidInputException(
                         "element " + index + " of input '" + input.getName() + "' is not UTF-8 text without NUL");
             }
             pointers.setAtIndex(JAVA_LONG, index, texts.address() + target.position());
             target.put(element).put((byte) 0);
         }
-        String[] placeholders = new String[elementCount];
-        Arrays.fill(placeholders, "");
-        OnnxTensor tensor = OnnxTensor.createTensor(environment, placeholders, input.getShape());
+        OnnxTensor tensor = createEmptyStrings(environment, input.getShape(), arena);
         callApi(FILL_STRING_TENSOR, tensor, pointers.address(), elementCount, 0, 0);
         return tensor;
     }
 
-    private static boolean isText(ByteBuffer element) {
-        try {
-            return UTF_8.newDecoder().decode(element.duplicate()).chars().noneMatch(character -> character == 0);
-        } catch (CharacterCodingException e) {
-            return false;
+    /** The Java API needs an array on the heap with one reference per element. */
+    private static OnnxTensor createEmptyStrings(OrtEnvironment environment, long[] shape, Arena arena) {
+        MemorySegment handle = arena.allocate(JAVA_LONG);
+        long status = callFunction(
+                readFunction(API, CREATE_TENSOR),
+                OnnxInternals.getAllocatorHandle(environment),
+                arena.allocateFrom(JAVA_LONG, shape).address(),
+                shape.length,
+                NATIVE_STRING_TYPE,
+                handle.address());
+        if (status != 0) {
+            throw new OutOfMemoryError("cannot allocate a string tensor of shape " + Arrays.toString(shape));
         }
+        return OnnxInternals.wrapHandle(environment, handle.get(JAVA_LONG, 0), shape, STRING_TYPE);
     }
 
-    /** Returns the elements in the protocol's encoding. */
-    static ByteBuffer readOutput(OnnxTensor output) {
-        int elementCount = Math.toIntExact(output.getInfo().getNumElements());
-        try (Arena arena = Arena.ofConfined()) {
-            // One offset per element, and then the total length.
-            MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
-            callApi(
-                    GET_STRING_TENSOR_DATA_LENGTH,
-                    output,
-                    offsets.address() + (long) Long.BYTES * elementCount,
-                    0,
-                    0,
-                    0);
-            MemorySegment texts = arena.allocate(offsets.getAtIndex(JAVA_LONG, elementCount));
-            callApi(
-                    GET_STRING_TENSOR_CONTENT,
-                    output,
-                    texts.address(),
-                    texts.byteSize(),
-                    offsets.address(),
-                    elementCount);
-            ByteBuffer data = ByteBuffer.allocate(
-                            Math.toIntExact(texts.byteSize() + (long) Integer.BYTES * elementCount))
-                    .order(ByteOrder.LITTLE_ENDIAN);
-            for (int index = 0; index < elementCount; index++) {
-                long offset = offsets.getAtIndex(JAVA_LONG, index);
-                int byteCount = (int) (offsets.getAtIndex(JAVA_LONG, index + 1L) - offset);
-                data.putInt(byteCount).put(texts.asSlice(offset, byteCount).asByteBuffer());
+    /** Decodes {@code element} in pieces through {@code scratch}, so that a long text takes no heap memory. */
+    private static boolean isText(ByteBuffer element, CharsetDecoder decoder, CharBuffer scratch) {
+        ByteBuffer source = element.duplicate();
+        decoder.reset();
+        CoderResult result;
+        do {
+            result = decoder.decode(source, scratch.clear(), true);
+            if (scratch.flip().chars().anyMatch(character -> character == 0)) {
+                return false;
             }
-            return data.flip();
+        } while (result.isOverflow());
+        return !result.isError();
+    }
+
+    /** Returns the elements in the protocol's encoding, in memory of {@code arena}. */
+    static ByteBuffer readOutput(OnnxTensor output, Arena arena) {
+        int elementCount = Math.toIntExact(output.getInfo().getNumElements());
+        // One offset per element, and then the total length.
+        MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
+        callApi(GET_STRING_TENSOR_DATA_LENGTH, output, offsets.address() + (long) Long.BYTES * elementCount, 0, 0, 0);
+        MemorySegment texts = arena.allocate(offsets.getAtIndex(JAVA_LONG, elementCount));
+        callApi(GET_STRING_TENSOR_CONTENT, output, texts.address(), texts.byteSize(), offsets.address(), elementCount);
+        ByteBuffer data = arena.allocate(texts.byteSize() + (long) Integer.BYTES * elementCount)
+                .asByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN);
+        for (int index = 0; index < elementCount; index++) {
+            long offset = offsets.getAtIndex(JAVA_LONG, index);
+            int byteCount = (int) (offsets.getAtIndex(JAVA_LONG, index + 1L) - offset);
+            data.putInt(byteCount).put(texts.asSlice(offset, byteCount).asByteBuffer());
         }
+        return data.flip();
     }
 
     private static long findApi() {

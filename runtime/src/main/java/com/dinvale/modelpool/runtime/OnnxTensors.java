@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** Converts between the protocol's tensors and ONNX Runtime's. */
 final class OnnxTensors {
@@ -24,7 +25,7 @@ final class OnnxTensors {
 
     private OnnxTensors() {}
 
-    static Signature.Entry describeNode(NodeInfo node) {
+    static Signature.Entry describeNode(NodeInfo node, Set<String> rankedNames) {
         if (!(node.getInfo() instanceof TensorInfo tensor)) {
             throw new InvalidInputException("'" + node.getName() + "' is a sequence or a map, but the protocol carries"
                     + " only tensors; export scikit-learn classifiers with zipmap=False");
@@ -32,7 +33,8 @@ final class OnnxTensors {
         return new Signature.Entry(
                 node.getName(),
                 getDataType(node.getName(), tensor),
-                Arrays.stream(tensor.getShape()).boxed().toList());
+                Arrays.stream(tensor.getShape()).boxed().toList(),
+                tensor.getShape().length > 0 || rankedNames.contains(node.getName()));
     }
 
     private static DataType getDataType(String name, TensorInfo tensor) {
@@ -78,12 +80,13 @@ final class OnnxTensors {
         return OnnxTensor.createTensor(environment, aligned, input.getShape(), type);
     }
 
-    static Tensor readOutput(String name, OnnxTensor output) {
+    /** The result is valid until {@code output} or {@code arena} is closed. It takes no heap memory for its contents. */
+    static Tensor readOutput(String name, OnnxTensor output, Arena arena) {
         DataType dataType = getDataType(name, output.getInfo());
         return new Tensor(
                 name,
                 dataType,
                 output.getInfo().getShape(),
-                dataType == DataType.BYTES ? OnnxStrings.readOutput(output) : output.getByteBuffer());
+                dataType == DataType.BYTES ? OnnxStrings.readOutput(output, arena) : OnnxInternals.getContents(output));
     }
 }

@@ -12,10 +12,10 @@ import java.util.List;
 
 /** The tensors that a model takes and returns. It avoids protobuf, whose classes would slow a model process's start. */
 public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) {
-    /** A dimension of -1 is variable. An empty {@code shape} accepts any shape, and leaves the check to the model. */
-    public record Entry(String name, DataType dataType, List<Long> shape) {
+    /** A dimension of -1 is variable. Unless {@code ranked}, {@code shape} is empty and any shape is accepted. */
+    public record Entry(String name, DataType dataType, List<Long> shape, boolean ranked) {
         boolean acceptsShape(long[] actual) {
-            boolean accepted = shape.isEmpty() || shape.size() == actual.length;
+            boolean accepted = !ranked || shape.size() == actual.length;
             for (int index = 0; accepted && index < shape.size(); index++) {
                 accepted = shape.get(index) < 0 || shape.get(index) == actual[index];
             }
@@ -36,7 +36,7 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             if (tensor.getDataType() != expected.dataType() || !expected.acceptsShape(tensor.getShape())) {
                 throw new InvalidInputException("input '" + tensor.getName() + "' has datatype " + tensor.getDataType()
                         + " and shape " + Arrays.toString(tensor.getShape()) + "; expected " + expected.dataType()
-                        + " and " + expected.shape());
+                        + (expected.ranked() ? " and " + expected.shape() : ""));
             }
         }
         for (int index = 0; index < given.length; index++) {
@@ -63,6 +63,7 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             for (Entry entry : entries) {
                 output.writeUTF(entry.name());
                 output.writeUTF(entry.dataType().name());
+                output.writeBoolean(entry.ranked());
                 output.writeInt(entry.shape().size());
                 for (long dimension : entry.shape()) {
                     output.writeLong(dimension);
@@ -80,11 +81,12 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             String name = input.readUTF();
             DataType dataType = DataType.parseName(input.readUTF());
+            boolean ranked = input.readBoolean();
             List<Long> shape = new ArrayList<>();
             for (int rank = input.readInt(); rank > 0; rank--) {
                 shape.add(input.readLong());
             }
-            entries.add(new Entry(name, dataType, shape));
+            entries.add(new Entry(name, dataType, shape, ranked));
         }
         return entries;
     }

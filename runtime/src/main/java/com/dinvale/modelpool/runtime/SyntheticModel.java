@@ -25,8 +25,8 @@ final class SyntheticModel implements Model {
     private static final int WARM_UP_INPUT_BYTES = 8 << 10;
     private static final Signature SIGNATURE = new Signature(
             "synthetic",
-            List.of(new Signature.Entry("input", DataType.BYTES, List.of(1L))),
-            List.of(new Signature.Entry("output", DataType.BYTES, List.of(1L))));
+            List.of(new Signature.Entry("input", DataType.BYTES, List.of(1L), true)),
+            List.of(new Signature.Entry("output", DataType.BYTES, List.of(1L), true)));
 
     /** Has hashed the header line. Copying it spares each request the lookup of a provider. */
     private final MessageDigest headerDigest = Digests.createSha256();

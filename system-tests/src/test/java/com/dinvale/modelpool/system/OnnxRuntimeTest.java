@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** ONNX models through unmodified tritonclient. Needs a {@code python} with onnx, onnxruntime and tritonclient. */
 class OnnxRuntimeTest {
-    private static final List<String> MODELS = List.of("classifier", "datatypes", "bfloat", "greedy");
+    private static final List<String> MODELS = List.of("classifier", "datatypes", "bfloat", "ranks", "greedy");
 
     private static CommandResult runPython(String... arguments) {
         List<String> command = new ArrayList<>(List.of("env", "ORT_DISABLE_TELEMETRY=1", "python"));
@@ -42,7 +42,7 @@ class OnnxRuntimeTest {
                 directory.resolve("classifier.onnx").toString());
         runScript(script, "create", directory.toString());
         try (TestCluster cluster = new TestCluster(
-                directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, 4))) {
+                directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, 5))) {
             StringBuilder pool = new StringBuilder("models:\n");
             for (String model : MODELS) {
                 pool.append("""

@@ -23,7 +23,6 @@ import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.ModelCommand;
-import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -85,11 +84,8 @@ final class WorkerFixture implements AutoCloseable {
                 "worker",
                 spec,
                 loop,
-                (model, artifact, replicaClass, events) -> {
-                    ModelProcess process = processes.createProcess(model, events);
-                    process.setArtifact(Path.of(artifact.getDigest()));
-                    return process;
-                },
+                (model, artifact, replicaClass, events) -> processes.createProcess(
+                        model, events, () -> CompletableFuture.completedFuture(Path.of(artifact.getDigest()))),
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));

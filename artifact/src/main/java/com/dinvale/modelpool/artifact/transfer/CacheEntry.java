@@ -3,8 +3,11 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.FileSlices;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One artifact on a worker's disk: {@code HEX.partial} while it is fetched, then {@code HEX} and {@code HEX.manifest}.
- * Nothing is fsynced, because no file is used before it has been verified by this process. Confined to the transfer loop.
+ * Nothing is fsynced, because every chunk that is read from the file is verified before its use. Confined to the transfer loop.
  */
 final class CacheEntry {
     static final String MANIFEST_SUFFIX = ".manifest";
@@ -35,6 +38,11 @@ final class CacheEntry {
         void onDiscarded();
     }
 
+    /** Receives each verified chunk of a fetch. It must retain {@code data} to use it after the call. */
+    interface ChunkListener {
+        void onChunk(ChunkManifest manifest, int index, ByteBuf data);
+    }
+
     private final String digest;
     private final long sizeBytes;
     private final Path file;
@@ -44,6 +52,7 @@ final class CacheEntry {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private @Nullable ChunkManifest manifest;
     private @Nullable ChunkWriter writer;
+    private ChunkListener chunkListener = (approved, index, data) -> {};
     private boolean complete;
     private boolean damaged;
 
@@ -104,6 +113,18 @@ final class CacheEntry {
         return manifest;
     }
 
+    void setChunkListener(ChunkListener listener) {
+        chunkListener = listener;
+    }
+
+    /** Reads one chunk of a whole or partial entry. */
+    ByteBuf readChunk(ChunkManifest approved, int index) throws IOException {
+        try (FileChannel source = FileChannel.open(getFile())) {
+            return FileSlices.readSlice(
+                    ByteBufAllocator.DEFAULT, source, approved.getChunkOffset(index), approved.getChunkLength(index));
+        }
+    }
+
     void startWriting(ChunkManifest approved, PagePrefaulter prefaulter) throws IOException {
         writer = new ChunkWriter(partialFile, approved, prefaulter);
         manifest = approved;
@@ -119,6 +140,7 @@ final class CacheEntry {
             throw new IllegalStateException(digest + " is not open for writing");
         }
         writer.writeChunk(index, data.nioBuffer());
+        chunkListener.onChunk(manifest, index, data);
         if (!writtenChunks.get(index) && writtenChunks.cardinality() + 1 == manifest.getChunkCount()) {
             Files.write(manifestFile, manifest.copyEncoded());
             closeWriter();

@@ -2,11 +2,9 @@ package com.dinvale.modelpool.artifact.transfer;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.dinvale.modelpool.api.Libc;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -31,6 +29,10 @@ final class PagePrefaulter {
     private static final int CPU_MASK_WORDS = 64;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
+
+    private static final MemorySegment MADVISE = Libc.findFunction("madvise");
+    private static final MemorySegment MEMSET = Libc.findFunction("memset");
+    private static final MemorySegment SCHED_GETAFFINITY = Libc.findFunction("sched_getaffinity");
 
     private final Runnable threadInitializer;
     private final MemorySegment cpuMask = Arena.ofAuto().allocate(JAVA_LONG, CPU_MASK_WORDS);
@@ -70,7 +72,7 @@ final class PagePrefaulter {
 
     /** The calling thread's affinity changes with the worker's exclusive slots. */
     private int countPermittedCpus() {
-        Libc.callFunction(Libc.SCHED_GETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address());
+        Libc.callFunction(SCHED_GETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address(), 0);
         return BitSet.valueOf(cpuMask.toArray(JAVA_LONG)).cardinality();
     }
 
@@ -82,9 +84,9 @@ final class PagePrefaulter {
     /** The addresses stay reserved until the process exits; they take no memory between fetches. */
     private void reserveAddresses() {
         long byteCount = (long) PAGE_COUNT * HUGE_PAGE_BYTES;
-        long start = Libc.callFunction(Libc.ALIGNED_ALLOC, HUGE_PAGE_BYTES, byteCount, 0);
+        long start = Libc.callLongFunction(Libc.findFunction("aligned_alloc"), HUGE_PAGE_BYTES, byteCount, 0, 0);
         if (start != 0) {
-            Libc.callFunction(Libc.MADVISE, start, byteCount, MADV_HUGEPAGE);
+            Libc.callFunction(MADVISE, start, byteCount, MADV_HUGEPAGE, 0);
             for (long offset = 0; offset < byteCount; offset += HUGE_PAGE_BYTES) {
                 emptyAddresses.add(start + offset);
             }
@@ -94,7 +96,7 @@ final class PagePrefaulter {
     private @Nullable Long freeResidentPage() {
         Long address = residentAddresses.poll();
         if (address != null) {
-            Libc.callFunction(Libc.MADVISE, address, HUGE_PAGE_BYTES, MADV_DONTNEED);
+            Libc.callFunction(MADVISE, address, HUGE_PAGE_BYTES, MADV_DONTNEED, 0);
         }
         return address;
     }
@@ -106,7 +108,7 @@ final class PagePrefaulter {
             while ((address = emptyAddresses.poll(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) != null) {
                 // A fault in Java code would delay safepoints, and MADV_POPULATE_WRITE would block the JVM's mmap
                 // calls.
-                Libc.callFunction(Libc.MEMSET, address, 0, 1);
+                Libc.callFunction(MEMSET, address, 0, 1, 0);
                 residentAddresses.add(address);
             }
         } catch (InterruptedException e) {
@@ -115,29 +117,6 @@ final class PagePrefaulter {
         threadCount.decrementAndGet();
         while (threadCount.get() == 0 && (address = freeResidentPage()) != null) {
             emptyAddresses.add(address);
-        }
-    }
-
-    /** Is initialized only in a worker that fetches a large artifact, because linking takes tens of milliseconds. */
-    @SuppressWarnings("restricted")
-    private static final class Libc {
-        static final MemorySegment ALIGNED_ALLOC = findFunction("aligned_alloc");
-        static final MemorySegment MADVISE = findFunction("madvise");
-        static final MemorySegment MEMSET = findFunction("memset");
-        static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
-        private static final MethodHandle CALL =
-                Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-
-        private static MemorySegment findFunction(String name) {
-            return Linker.nativeLinker().defaultLookup().findOrThrow(name);
-        }
-
-        static long callFunction(MemorySegment function, long first, long second, long third) {
-            try {
-                return (long) CALL.invokeExact(function, first, second, third);
-            } catch (Throwable e) {
-                throw new AssertionError("a native call cannot throw", e);
-            }
         }
     }
 }

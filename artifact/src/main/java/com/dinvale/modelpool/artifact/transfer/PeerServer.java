@@ -137,7 +137,7 @@ final class PeerServer {
     /** Checks this worker's copy of a chunk that a peer found corrupt. */
     void checkChunk(CacheEntry entry, ChunkManifest manifest, int index) {
         try {
-            ByteBuf data = CacheCheck.readChunk(entry, manifest, index);
+            ByteBuf data = entry.readChunk(manifest, index);
             boolean valid = manifest.verifyChunk(index, data.nioBuffer());
             data.release();
             if (!valid) {

@@ -15,13 +15,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Turns requests for artifacts into cache checks and fetches, and serves peers. Confined to the transfer loop. */
+/** Turns requests for artifacts into fetches and images, and serves peers. Confined to the transfer loop. */
 public final class TransferEngine {
     private final Logger log;
 
     private final NodeLoop loop;
     private final TransferSettings settings;
     private final Consumer<TrackerRequest> tracker;
+    private final Runnable threadInitializer;
     private final TransferMetrics metrics = new TransferMetrics();
     private final Map<String, Demand> demands = new HashMap<>();
     /** The leases of the running prefetches, by digest. */
@@ -49,6 +50,7 @@ public final class TransferEngine {
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
+        this.threadInitializer = threadInitializer;
         try {
             cache = new ArtifactCache(
                     node.dataDirectory(), settings.cacheBytes(), demands::containsKey, this::reportDropped);
@@ -75,7 +77,7 @@ public final class TransferEngine {
         return advertisedAddress;
     }
 
-    /** Completes {@code lease} with the verified file, which stays until the lease is released or has failed. */
+    /** Completes {@code lease} with the cached file, which stays until the lease is released or has failed. */
     public void acquireArtifact(ApprovedArtifact artifact, Priority priority, CompletableFuture<Path> lease) {
         Demand demand = demands.computeIfAbsent(artifact.getDigest(), digest -> new Demand(artifact));
         demand.addLease(lease, settings.prioritiesEnabled() ? priority : Priority.STANDARD);
@@ -86,6 +88,20 @@ public final class TransferEngine {
         Demand demand = demands.get(digest);
         if (demand != null && demand.leases.remove(lease) && demand.leases.isEmpty()) {
             demand.endDemand();
+        }
+    }
+
+    /** Completes {@code image} with the path of a verified, sealed copy. The caller must hold a lease on {@code digest}. */
+    public void loadImage(String digest, CompletableFuture<Path> image) {
+        Objects.requireNonNull(demands.get(digest), digest).addImage(image);
+    }
+
+    @SuppressWarnings("UndefinedEquals") // An image is identified by its future.
+    public void releaseImage(String digest, CompletableFuture<Path> image) {
+        Demand demand = demands.get(digest);
+        ImageLoad load = demand == null ? null : demand.images.remove(image);
+        if (load != null) {
+            load.close();
         }
     }
 
@@ -156,12 +172,12 @@ public final class TransferEngine {
         }
     }
 
-    /** The leases on one digest. A cached file is verified again for each new lease. */
+    /** The leases on one digest, and their images. */
     private final class Demand {
         private final ApprovedArtifact artifact;
         private final List<CompletableFuture<Path>> leases = new ArrayList<>();
+        private final IdentityHashMap<CompletableFuture<Path>, ImageLoad> images = new IdentityHashMap<>();
         private Priority priority = Priority.STANDARD;
-        private @Nullable CacheCheck check;
         private @Nullable Fetch fetch;
 
         Demand(ApprovedArtifact artifact) {
@@ -176,23 +192,42 @@ public final class TransferEngine {
                 fetch.raisePriority(leasePriority);
             } else if (entry == null) {
                 startFetch();
-            } else if (check == null) {
-                check = new CacheCheck(loop, verifier, entry, damage -> onChecked(entry, damage));
-                check.startCheck(artifact);
+            } else {
+                metrics.cacheHitCount++;
+                lease.complete(entry.getFile());
+                cache.markUsed(entry);
             }
         }
 
-        private void onChecked(CacheEntry entry, @Nullable String damage) {
-            check = null;
-            if (damage == null) {
-                metrics.cacheHitCount++;
-                completeLeases(entry);
-            } else {
-                log.warn("the cached copy of {} is corrupt and is fetched again: {}", artifact.getDigest(), damage);
-                metrics.corruptFileCount++;
-                cache.removeEntry(entry);
-                startFetch();
+        void addImage(CompletableFuture<Path> image) {
+            try {
+                ImageLoad load = new ImageLoad(loop, threadInitializer, artifact, image);
+                images.put(image, load);
+                continueLoad(load);
+            } catch (IOException e) {
+                image.completeExceptionally(new OperationFailedException(
+                        "cannot copy " + artifact.getDigest() + " to memory: " + e.getMessage(), e));
             }
+        }
+
+        /** Reads the cached file. A fetch calls this again when it ends. */
+        private void continueLoad(ImageLoad load) {
+            CacheEntry entry = cache.findEntry(artifact.getDigest());
+            if (fetch != null || load.isDone()) {
+                return;
+            }
+            if (entry == null) {
+                startFetch();
+                return;
+            }
+            load.readRemainingChunks(entry, damage -> {
+                if (entry.equals(cache.findEntry(artifact.getDigest())) && !load.isDone()) {
+                    log.warn("the cached copy of {} is corrupt: {}", artifact.getDigest(), damage);
+                    metrics.corruptFileCount++;
+                    cache.removeEntry(entry);
+                }
+                continueLoad(load);
+            });
         }
 
         private void startFetch() {
@@ -209,6 +244,8 @@ public final class TransferEngine {
                 }
                 return;
             }
+            entry.setChunkListener(
+                    (manifest, index, data) -> images.values().forEach(load -> load.offerChunk(manifest, index, data)));
             fetch = new Fetch(downloader, artifact, priority, entry, failure -> {
                 fetch = null;
                 if (failure != null) {
@@ -235,12 +272,14 @@ public final class TransferEngine {
         private void completeLeases(CacheEntry entry) {
             List.copyOf(leases).forEach(lease -> lease.complete(entry.getFile()));
             cache.markUsed(entry);
+            images.values().forEach(this::continueLoad);
         }
 
         private void failLeases(String cause) {
             metrics.failedFetchCount++;
             OperationFailedException failure =
                     new OperationFailedException("cannot fetch " + artifact.getDigest() + ": " + cause);
+            images.values().forEach(load -> load.failLoad(failure));
             leases.removeIf(lease -> lease.completeExceptionally(failure));
             if (leases.isEmpty()) {
                 endDemand();
@@ -248,9 +287,7 @@ public final class TransferEngine {
         }
 
         void cancelWork() {
-            if (check != null) {
-                check.cancel();
-            }
+            images.values().forEach(ImageLoad::close);
             if (fetch != null) {
                 fetch.cancel();
             }

@@ -44,6 +44,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     private final ModelProcesses owner;
     private final long launchId;
     private final ReplicaHost.Events events;
+    private final ArtifactImage image;
     private final ProcessWatchdog watchdog;
     private final List<Slot> slots = new ArrayList<>();
     private final Map<Integer, Integer> slotByThreadId = new HashMap<>();
@@ -61,13 +62,14 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     private @Nullable Path artifact;
     private long handOverNanos;
     private long loadTicks;
-    private boolean started;
     private boolean spawned;
     private boolean loadSent;
     private boolean ready;
     private boolean stopped;
 
-    ModelProcess(ModelProcesses owner, long launchId, ModelPolicy model, ReplicaHost.Events events) {
+    ModelProcess(
+            ModelProcesses owner, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
+        this.image = image;
         this.owner = owner;
         this.launchId = launchId;
         this.model = model;
@@ -84,8 +86,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         return exit;
     }
 
-    /** Hands over the verified artifact. The load begins when the replica's memory is reserved too. */
-    public void setArtifact(Path file) {
+    private void onImageLoaded(Path file, @Nullable Throwable failure) {
+        if (failure != null) {
+            reportFailure(ReplicaFailure.Kind.FETCH_FAILED, String.valueOf(failure.getMessage()));
+            return;
+        }
         artifact = file;
         owner.updateAffinities();
         beginLoad();
@@ -97,7 +102,6 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
 
     @Override
     public void startProcess() {
-        started = true;
         if (model.getPriority() == Priority.CRITICAL || owner.isolation.bindsSlots()) {
             spawnProcess();
         } else {
@@ -106,7 +110,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
             owner.launcher.execute(
                     () -> owner.startPermits.acquirePermit(startUp).thenRunAsync(this::spawnProcess, owner.loop));
         }
-        beginLoad();
+        image.loadImage().whenCompleteAsync(this::onImageLoaded, owner.loop);
     }
 
     private void spawnProcess() {
@@ -156,7 +160,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
     }
 
     private void beginLoad() {
-        if (started && artifact != null && !stopped) {
+        if (!stopped) {
             handOverNanos = owner.loop.getNanos();
             owner.loop.execute(events::onLoading);
             sendLoad();
@@ -326,6 +330,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
         reportFinding(sample == null ? null : watchdog.checkMemory(sample, 0));
         if (!stopped) {
             ready = true;
+            image.releaseImage();
             updatePriority();
             owner.updateAffinities();
             watchdog.recordServiceTime(warmUpNanos);

@@ -108,8 +108,8 @@ public final class ModelProcesses implements AutoCloseable {
     }
 
     /** Returns a process that has not been started. */
-    public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events) {
-        ModelProcess process = new ModelProcess(this, nextLaunchId, model, events);
+    public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
+        ModelProcess process = new ModelProcess(this, nextLaunchId, model, events, image);
         processesByLaunchId.put(nextLaunchId++, process);
         return process;
     }

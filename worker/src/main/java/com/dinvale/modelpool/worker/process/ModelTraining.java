@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Creates the ahead-of-time cache with which model processes start faster and share their classes. */
@@ -40,9 +41,9 @@ public final class ModelTraining implements ReplicaHost.Events {
                         .setMemoryBytes(1 << 20)
                         .setDeadlineNanos(TIMEOUT.toNanos())
                         .build(),
-                this);
+                this,
+                () -> CompletableFuture.completedFuture(artifact));
         process.startProcess();
-        process.setArtifact(artifact);
     }
 
     /** Runs a model process once and replaces the cache in {@code cacheDirectory} atomically. Takes a few seconds. */
