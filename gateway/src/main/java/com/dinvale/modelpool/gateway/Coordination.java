@@ -20,7 +20,7 @@ public interface Coordination {
     }
 
     /** Takes one token of the model's pool-wide quota. Calls back once: during this call, or after borrowing. */
-    void acquireToken(ModelPolicy model, TokenCallback callback);
+    void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
 
     /** Sends {@code report} to the leader, or drops it if there is none. */
     void reportDemand(DemandReport report);

@@ -89,12 +89,18 @@ final class RequestPath implements RouterHost<String> {
     }
 
     @Override
-    public void acquireToken(ModelPolicy model, Call<String> call) {
+    public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback call) {
         coordinator.getQuotas().acquireToken(model.getName(), new TokenCallback() {
             @Override
             public void onTokenGranted() {
                 world.checker.recordAdmission(model.getName());
                 call.onTokenGranted();
+            }
+
+            @Override
+            public void onQuotaOverdrawn() {
+                world.checker.recordAdmission(model.getName());
+                call.onQuotaOverdrawn();
             }
 
             @Override

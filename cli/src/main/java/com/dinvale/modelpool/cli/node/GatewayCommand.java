@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.core.routing.DispatchPolicy;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.GatewayNode;
 import com.dinvale.modelpool.gateway.GatewaySettings;
@@ -24,11 +23,9 @@ public final class GatewayCommand extends NodeCommand {
     @Option(names = "--allow-anonymous", description = "Off loopback, accept inference without a client key.")
     boolean allowAnonymous;
 
-    @Option(
-            names = "--dispatch",
-            paramLabel = "POLICY",
-            description = "How replicas are chosen: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-    DispatchPolicy dispatch = DispatchPolicy.DEFAULT;
+    /** Has no effect, since every pool uses start-or-refuse. */
+    @Option(names = "--dispatch", hidden = true)
+    String dispatch = "";
 
     @Option(
             names = "--hedging",
@@ -63,7 +60,7 @@ public final class GatewayCommand extends NodeCommand {
                         links.port,
                         links.controllers,
                         allowAnonymous,
-                        new RoutingOptions(settings.id(), dispatch, hedging),
+                        new RoutingOptions(settings.id(), hedging),
                         drainTimeout,
                         warmupLimit));
     }

@@ -1,208 +1,243 @@
 package com.dinvale.modelpool.core.routing;
 
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.health.DigestProfile;
+import com.dinvale.modelpool.core.routing.selection.Replica;
+import com.dinvale.modelpool.core.routing.selection.SlotReport;
+import com.dinvale.modelpool.core.routing.selection.Target;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
 import org.jspecify.annotations.Nullable;
 
-/** One dispatch of a call to one replica. It lasts until the worker answers or its link closes. */
-final class Attempt<P> {
-    /** Transfer time allowed for inputs, which corresponds to 50 MB/s. */
-    private static final long NANOS_PER_INPUT_BYTE = 20;
+/**
+ * One dispatch of a call to one replica. It lasts until the worker answers or its link closes.
+ *
+ * <p>One rule decides on a hedge. Once the result is due, the worker is asked again and again for the attempt's progress.
+ * The attempt is overdue when an answer does not come, or when it has lost more time than it has computed. A request that
+ * is slow by itself keeps receiving CPU time, so it stays on one slot. journal/hedging.md has the measurements.
+ */
+final class Attempt<P> implements WorkerSession.AttemptListener<P> {
+    final Replica replica;
+    private final Call<P> call;
+    private final ModelRoute<P> route;
+    private final ModelContext model;
+    private final Target target;
+    private final WorkerSession<P> session;
+    private final long sentNanos;
+    private long id;
+    private long expectedStartNanos;
+    private long probedNanos;
 
-    private static final long MIN_BACKOFF_NANOS = 2 * RoutingContext.MILLISECOND;
-
-    final long id;
-    final Call<P> call;
-    final Replica<P> replica;
-    final Target<P> target;
-    final long sentNanos;
+    /** The service time that the attempt's reported CPU time stands for. */
+    private long computedNanos;
 
     /** Whether the call no longer counts on this attempt. It may still deliver the result. */
-    boolean overdue;
+    private boolean overdue;
 
-    /** Whether the worker refused it for lack of a slot. */
-    boolean refusedBusy;
-
-    /** The backlog and the time until a free slot that the worker's reply gave; -1 and 0 if it gave none. */
-    int reportedBacklog = -1;
-
-    long reportedFreeInNanos;
-
-    private final ModelRoute<P> route;
-    private final RoutingContext<P> context;
+    private boolean cancelled;
+    private boolean latenessRecorded;
     private Scheduler.@Nullable Timer timer;
 
-    Attempt(long id, Call<P> call, Target<P> target, long nowNanos) {
-        this.id = id;
+    Attempt(Call<P> call, ModelRoute<P> route, Target target, long nowNanos) {
         this.call = call;
+        this.route = route;
         this.target = target;
+        model = route.model;
         replica = target.replica();
-        route = replica.route;
-        context = route.context;
+        session = route.getSession(replica);
         sentNanos = nowNanos;
     }
 
-    void onSent(int inputBytes) {
-        replica.attempts.add(this);
-        route.inFlightCount++;
-        route.strategy.onAttemptSent(this);
+    boolean isPending() {
+        return !overdue && !cancelled;
+    }
+
+    /** Whether the worker has reported that the attempt runs, and has not fallen behind since. */
+    boolean isComputing() {
+        return isPending() && computedNanos > 0;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    void sendInputs(P inputs, int inputBytes, long deadlineNanos) {
+        // An attempt that starts later than this would almost certainly finish after the deadline.
+        long lastStartNanos = deadlineNanos
+                - (long) (THRESHOLDS.maxWaitShare()
+                        * (double) Math.min(model.serviceTime.getMeanNanos(), deadlineNanos - sentNanos));
+        DispatchMode mode = call.criteria.isExclusiveOnly() ? DispatchMode.START_EXCLUSIVE : target.mode();
+        Dispatch.Builder dispatch = Dispatch.newBuilder()
+                .setModel(model.name)
+                .setDigest(replica.digest)
+                .setMode(mode)
+                .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
+        id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
+        route.replicas.onAttemptSent(target, call.criteria, sentNanos);
         route.statistics.recordAttempt(AttemptEvent.SENT);
-        long transitNanos = route.getReplyTimeoutNanos() + inputBytes * NANOS_PER_INPUT_BYTE;
-        if (target.mode() == DispatchMode.QUEUE) {
-            setTimeout(
-                    transitNanos + target.waitNanos() + route.getServiceTimeoutNanos() + route.getMinDetectionNanos(),
-                    this::checkProgress);
+        long transferNanos = inputBytes * THRESHOLDS.transferNanosPerByte();
+        if (mode == DispatchMode.QUEUE) {
+            awaitResult(transferNanos + model.gateway.roundTrip.getMeanNanos() + target.waitNanos(), sentNanos);
         } else {
-            setTimeout(transitNanos, this::onReplyOverdue);
+            setTimeout(transferNanos + model.getReplyTimeoutNanos(), this::onSilence);
         }
     }
 
-    void onStarted(long waitNanos, long nowNanos) {
-        context.roundTrip.addSample(nowNanos - sentNanos);
-        route.strategy.onAttemptAccepted(this, waitNanos);
-        if (!call.isFinished()) {
-            // The worker has the attempt, so only the return trip and the variation of the round trip remain.
-            long timeoutNanos = route.getServiceTimeoutNanos()
-                    + route.getReplyTimeoutNanos()
-                    - context.roundTrip.getMeanNanos()
-                    + (waitNanos > 0 ? waitNanos + route.serviceTime.getExcessNanos() : 0);
-            overdue = overdue && call.hasOtherAttempt();
-            long lateNanos = waitNanos + route.serviceTime.getMeanNanos() * 5 / 4 + context.roundTrip.getMeanNanos();
-            awaitResult(nowNanos + timeoutNanos, lateNanos);
-        }
+    @Override
+    public void onStarted(long waitNanos, long nowNanos) {
+        model.gateway.roundTrip.addSample(nowNanos - sentNanos);
+        route.replicas.onAttemptAccepted(target, sentNanos, waitNanos);
+        overdue = overdue && call.hasOtherAttempt();
+        awaitResult(waitNanos, nowNanos);
     }
 
-    /**
-     * Large inputs and stalls of other workers raise the measured timeout, possibly past the deadline. So until
-     * {@code dueNanos}, probes tell a stopped worker, where a hedge helps, from a long computation, where it only adds load.
-     */
-    private void awaitResult(long dueNanos, long probeDelayNanos) {
-        long timeoutNanos = dueNanos - context.scheduler.getNanos();
-        long probeTimeoutNanos = route.getReplyTimeoutNanos() + route.policy.getDeadlineNanos() / 32;
-        if (timeoutNanos <= probeDelayNanos + probeTimeoutNanos) {
-            setTimeout(Math.max(0, timeoutNanos), this::onReplyOverdue);
+    private void awaitResult(long waitNanos, long nowNanos) {
+        expectedStartNanos = nowNanos + waitNanos;
+        DigestProfile peers = replica.health.peers;
+        setTimeout(
+                waitNanos
+                        + Math.min(peers.serviceTime.getUpperBoundNanos(), peers.getLateNanos())
+                        + model.getDetectionNanos(),
+                this::probeProgress);
+    }
+
+    private void probeProgress() {
+        probedNanos = model.gateway.scheduler.getNanos();
+        session.sendProbe(replica, id, id);
+        // Where probes are frequent, a false alarm in each of them would add up.
+        long marginNanos = Math.min(
+                replica.health.peers.serviceTime.getExcessNanos() + computedNanos,
+                model.getPolicy().getDeadlineNanos() / 32);
+        setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onSilence);
+    }
+
+    @Override
+    public void onProgress(@Nullable Progress progress) {
+        if (!isPending()) {
             return;
         }
-        setTimeout(probeDelayNanos, () -> {
-            long probedNanos = context.scheduler.getNanos();
-            replica.startProbe();
-            setTimeout(probeTimeoutNanos, () -> {
-                if (replica.isHealthySince(probedNanos)) {
-                    awaitResult(dueNanos, route.serviceTime.getMeanNanos() / 2);
-                } else {
-                    onReplyOverdue();
-                }
-            });
-        });
+        DigestProfile peers = replica.health.peers;
+        long meanNanos = peers.serviceTime.getMeanNanos();
+        // Without a report, large inputs or outputs are in transit, which is allowed one more service time.
+        computedNanos = progress == null
+                ? Math.max(computedNanos, meanNanos)
+                : peers.convertToServiceNanos(progress.getCpuNanos());
+        // A slow processor looks like a slow request, so a replica that has just been slow gets no credit for CPU time.
+        long creditNanos = replica.health.isOnTrial() ? 0 : computedNanos;
+        boolean losing =
+                probedNanos - expectedStartNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
+        if (progress != null && progress.getRunNanos() > (losing ? 0 : peers.getLateNanos())) {
+            recordLateness(true);
+        }
+        if (losing) {
+            markOverdue();
+            return;
+        }
+        setTimeout(
+                Math.max(Math.max(meanNanos / 2, model.getDetectionNanos()), THRESHOLDS.pollNanos()),
+                this::probeProgress);
+        if (computedNanos > 2 * peers.serviceTime.getUpperBoundNanos()) {
+            call.onAttemptOverrun(computedNanos);
+        }
     }
 
-    void onRefused(Refused refused, long nowNanos) {
-        route.statistics.recordAttempt(AttemptEvent.REFUSED);
-        Refused.Cause cause = refused.getCause();
-        if (cause == Refused.Cause.BUSY) {
-            refusedBusy = true;
-            reportedBacklog = refused.getBacklog();
-            reportedFreeInNanos = refused.getFreeInNanos();
-            context.roundTrip.addSample(nowNanos - sentNanos);
+    private void onSilence() {
+        recordLateness(true);
+        replica.health.markSuspect();
+        markOverdue();
+    }
+
+    private void markOverdue() {
+        overdue = true;
+        cancelTimeout();
+        call.onAttemptOverdue();
+    }
+
+    private void recordLateness(boolean late) {
+        if (!latenessRecorded) {
+            latenessRecorded = true;
+            replica.health.recordLateness(late);
         }
-        if (cause == Refused.Cause.NOT_READY || cause == Refused.Cause.NOT_APPROVED) {
+    }
+
+    @Override
+    public void onRefused(Refused refused, long nowNanos) {
+        boolean busy = refused.getCause() == Refused.Cause.BUSY;
+        if (busy) {
+            model.gateway.roundTrip.addSample(nowNanos - sentNanos);
+            if (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos()) {
+                // The worker's queue is full.
+                replica.backOffUntil(nowNanos
+                        + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
+            }
+        } else if (refused.getCause() == Refused.Cause.NOT_READY || refused.getCause() == Refused.Cause.NOT_APPROVED) {
             // A new replica table or a relayed policy is on its way.
-            replica.backoffEndNanos = nowNanos + 25 * MIN_BACKOFF_NANOS;
-        } else if (refusedBusy
-                && (target.mode() == DispatchMode.QUEUE || reportedFreeInNanos <= target.maxWaitNanos())) {
-            replica.backoffEndNanos =
-                    nowNanos + Math.max(MIN_BACKOFF_NANOS, route.serviceTime.getMeanNanos() / replica.getSlotCount());
+            replica.backOffUntil(nowNanos + THRESHOLDS.reportIntervalNanos());
         }
-        endAttempt();
-        call.onAttemptRefused(this, cause);
+        route.statistics.recordAttempt(AttemptEvent.REFUSED);
+        endAttempt(
+                busy ? new SlotReport(true, refused.getBacklog(), refused.getFreeInNanos()) : SlotReport.NONE,
+                nowNanos);
+        call.onAttemptRefused(this, refused.getCause());
     }
 
-    void onCompleted(Completed completed, P outputs, long nowNanos) {
-        boolean failed =
-                completed.getStatus() != Completed.Status.OK && completed.getStatus() != Completed.Status.INVALID_INPUT;
-        reportedBacklog = completed.getBacklog();
-        reportedFreeInNanos = completed.getFreeInNanos();
+    @Override
+    public void onCompleted(Completed completed, P outputs, long nowNanos) {
+        endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
-            route.recordServiceTime(completed.getServiceNanos(), nowNanos);
-            route.responseTime.addSample(nowNanos - sentNanos);
-            context.roundTrip.addSample(
-                    Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - completed.getServiceNanos()));
+            long serviceNanos = completed.getServiceNanos();
+            recordLateness(serviceNanos + completed.getPreemptedNanos() > replica.health.peers.getLateNanos());
+            replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
+            model.serviceTime.addSample(serviceNanos);
+            model.preemptedTime.addSample(completed.getPreemptedNanos());
+            model.responseTime.addSample(nowNanos - sentNanos);
+            model.gateway.roundTrip.addSample(
+                    Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - serviceNanos));
+            route.admission.recordMeasurement(nowNanos);
         }
-        endAttempt();
-        if (failed) {
-            route.statistics.recordModelFailure(replica.digest);
-            context.demand.markActive(route);
-            replica.recordFailure();
-            call.onAttemptFailed(
-                    this,
-                    Reason.MODEL_FAILED,
-                    "failed on " + replica.worker.workerId + ": " + completed.getErrorMessage());
-        } else {
+        if (completed.getStatus() == Completed.Status.OK || completed.getStatus() == Completed.Status.INVALID_INPUT) {
             call.onAttemptCompleted(this, completed, outputs);
-            replica.recordSuccess();
+            replica.health.recordSuccess();
+        } else {
+            route.statistics.recordModelFailure(replica.digest);
+            replica.health.recordFailure();
+            call.onModelFailed(this, completed);
         }
         route.dispatchWaitingCalls();
     }
 
-    void onWorkerLost() {
-        endAttempt();
-        call.onAttemptFailed(this, Reason.WORKER_LOST, "lost its link to " + replica.worker.workerId);
+    @Override
+    public void onWorkerLost(long nowNanos) {
+        endAttempt(SlotReport.NONE, nowNanos);
+        call.onAttemptFailed(this, Reason.WORKER_LOST, "lost its link to " + replica.workerId);
     }
 
-    /** The call has ended, so the worker should not start this attempt. */
+    /** The call no longer needs this attempt, so the worker should stop it. */
     void cancelAttempt() {
-        cancelTimeout();
-        replica.worker.sendCancel(id);
-    }
-
-    void markOverdue() {
-        if (!overdue && !call.isFinished()) {
-            overdue = true;
+        if (!cancelled) {
+            cancelled = true;
             cancelTimeout();
-            call.onAttemptOverdue();
+            session.sendCancel(id);
         }
     }
 
-    private void onReplyOverdue() {
-        replica.markSuspect();
-        markOverdue();
-    }
-
-    /** A queued attempt may be late only because others go first, so a probe decides, for a third of the time left. */
-    private void checkProgress() {
-        long nowNanos = context.scheduler.getNanos();
-        long remainingNanos = call.deadlineNanos - nowNanos;
-        if (replica.isUnresponsive()) {
-            markOverdue();
-        } else if (nowNanos - sentNanos > remainingNanos / 2) {
-            replica.starvedUntilNanos = nowNanos + RoutingContext.SECOND;
-            replica.probeIfQuiet(nowNanos - sentNanos);
-            markOverdue();
-        } else if (replica.exclusiveSlots > 0) {
-            onReplyOverdue();
-        } else {
-            long intervalNanos =
-                    Math.max(route.getServiceTimeoutNanos() + route.getReplyTimeoutNanos(), remainingNanos / 8);
-            replica.probeIfQuiet(intervalNanos);
-            setTimeout(intervalNanos, this::checkProgress);
-        }
-    }
-
-    private void endAttempt() {
+    private void endAttempt(SlotReport report, long nowNanos) {
         cancelTimeout();
-        replica.attempts.remove(this);
-        route.inFlightCount--;
-        route.strategy.onAttemptEnded(this);
+        route.replicas.onAttemptEnded(target, call.criteria, report, nowNanos);
     }
 
     private void setTimeout(long timeoutNanos, Runnable task) {
         cancelTimeout();
-        if (context.options.hedging()) {
-            timer = context.scheduleTimeout(timeoutNanos, task);
+        if (route.hedging && isPending()) {
+            timer = model.gateway.detectorClock.schedule(timeoutNanos, task);
         }
     }
 

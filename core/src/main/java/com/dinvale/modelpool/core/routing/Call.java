@@ -1,15 +1,21 @@
 package com.dinvale.modelpool.core.routing;
 
-import static com.dinvale.modelpool.core.routing.RoutingContext.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
+import com.dinvale.modelpool.core.routing.selection.Target;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,60 +23,52 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request, from its quota check to its terminal reply. Every public method is harmless after that reply.
  *
- * <p>The states are: awaiting a token, admitted, finished. Only a call that awaits its token can end in an overload,
- * and only an admitted one is dispatched. Every path to finished goes through {@link #finishCall}.
+ * <p>The states are: awaiting a token, admitted, finished. Only an admitted call is dispatched, and one that has
+ * been dispatched never ends in an overload. Every path to finished goes through {@link #finishCall}.
  */
-public final class Call<P> implements CallHandle<P>, TokenCallback {
-    /** Attempts that a worker may have executed; refused ones do not count. */
-    static final int MAX_EXECUTIONS = 6;
-
-    /** An input that crashes the model must not take many replicas with it. */
-    static final int MAX_MODEL_FAILURES = 2;
-
+final class Call<P> implements CallHandle<P>, TokenCallback {
     private enum State {
         AWAITING_TOKEN,
         ADMITTED,
         FINISHED
     }
 
-    /** The requested digest; empty for any. */
-    final String digest;
-
-    final long deadlineNanos;
-    int refusalCount;
-
+    final ReplicaCriteria criteria;
     private final ModelRoute<P> route;
-    private final RoutingContext<P> context;
+    private final ModelContext model;
+    private final Scheduler scheduler;
     private final InferenceCall<P> caller;
-    private final long timeoutNanos;
     private final List<Attempt<P>> attempts = new ArrayList<>(0);
     private State state = State.AWAITING_TOKEN;
+    private long timeoutNanos;
     private Scheduler.@Nullable Timer deadlineTimer;
     private @Nullable P inputs;
     private int inputBytes;
-    private @Nullable Target<P> admissionTarget;
-    private @Nullable Replica<P> failedReplica;
-    private int executionCount = 1;
+    private long submittedNanos;
+    private @Nullable Target admissionTarget;
     private int modelFailureCount;
-    private int attemptCount;
-    private String lastWorkerId = "";
+    private int crashCount;
     private Reason timeoutReason = Reason.DEADLINE;
+    private int attemptCount;
+    private String workerId = "";
+    private long gatewayQueueNanos;
 
     Call(ModelRoute<P> route, InferenceCall<P> caller, String digest) {
         this.route = route;
         this.caller = caller;
-        this.digest = digest;
-        context = route.context;
-        timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, route.policy.getDeadlineNanos());
-        // The fallback is produced slightly early, so that it arrives by the deadline.
-        deadlineNanos = caller.getArrivalNanos() + timeoutNanos - Math.min(2 * MILLISECOND, timeoutNanos / 100);
+        model = route.model;
+        scheduler = model.gateway.scheduler;
+        criteria = route.replicas.createCriteria(digest);
+        timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, model.getPolicy().getDeadlineNanos());
     }
 
-    void acquireToken() {
-        context.host.acquireToken(route.policy, this);
+    /** Returns false if the call has ended already. */
+    boolean acquireToken() {
+        route.host.acquireToken(model.getPolicy(), caller.isDuplicate(), this);
         if (state == State.AWAITING_TOKEN) {
             startDeadlineTimer();
         }
+        return state != State.FINISHED;
     }
 
     @Override
@@ -78,9 +76,9 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
         if (state != State.AWAITING_TOKEN) {
             return;
         }
-        long nowNanos = context.scheduler.getNanos();
-        Target<P> target = route.isBackedUp() ? null : route.selectTarget(this, nowNanos);
-        Failure refusal = route.admission.checkCapacity(this, target, nowNanos);
+        long nowNanos = scheduler.getNanos();
+        Target target = route.isBackedUp() ? null : route.replicas.selectTarget(criteria, nowNanos);
+        Failure refusal = route.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
             failCall(refusal);
             return;
@@ -88,29 +86,46 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
         state = State.ADMITTED;
         route.onCallAdmitted();
         startDeadlineTimer();
-        admissionTarget = target != null && route.admission.isShallow(target) ? target : null;
+        admissionTarget = route.replicas.isShallow(target) ? target : null;
         caller.onAdmitted(this);
         admissionTarget = null;
     }
 
     @Override
+    public void onQuotaOverdrawn() {
+        criteria.requireExclusiveSlot();
+        onTokenGranted();
+    }
+
+    @Override
     public void onTokenDenied(long retryAfterNanos) {
         if (state == State.AWAITING_TOKEN) {
-            failCall(route.createQuotaRefusal(retryAfterNanos));
+            failCall(route.refusals.createQuotaRefusal(retryAfterNanos));
         }
     }
 
     @Override
     public void submitInputs(P payload) {
         if (state != State.ADMITTED || inputs != null) {
-            context.host.releasePayload(payload);
+            route.host.releasePayload(payload);
             return;
         }
         inputs = payload;
-        inputBytes = context.host.getPayloadBytes(payload);
-        route.addInputBytes(inputBytes);
-        if (admissionTarget != null) {
-            sendAttempt(admissionTarget, context.scheduler.getNanos());
+        inputBytes = route.host.getPayloadBytes(payload);
+        submittedNanos = scheduler.getNanos();
+        route.occupancy.addUsage(0, inputBytes);
+        // A request's body may name a shorter timeout than its headers did.
+        if (caller.getTimeoutNanos() < timeoutNanos) {
+            timeoutNanos = Math.max(0, caller.getTimeoutNanos());
+            startDeadlineTimer();
+        }
+        if (route.quarantine.containsInput(inputBytes, () -> route.host.computeChecksum(payload))) {
+            failWithFallback(
+                    Reason.MODEL_FAILED,
+                    "did not run these inputs, because they have just crashed " + THRESHOLDS.maxModelFailures()
+                            + " of its replicas");
+        } else if (admissionTarget != null) {
+            sendAttempt(admissionTarget, submittedNanos);
         } else if (route.isBackedUp()) {
             route.addWaitingCall(this);
         } else {
@@ -128,118 +143,122 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
         finishCall();
     }
 
-    boolean isFinished() {
-        return state == State.FINISHED;
+    /** The fallback is produced slightly early, so that it arrives by the deadline. */
+    long getRemainingNanos(long nowNanos) {
+        return caller.getArrivalNanos() + timeoutNanos - Math.min(2 * MILLISECOND, timeoutNanos / 100) - nowNanos;
     }
 
-    boolean acceptsEveryReplica() {
-        return digest.isEmpty() && attempts.isEmpty() && failedReplica == null;
-    }
-
-    /** Whether the next attempt may go to {@code replica}. */
-    boolean acceptsReplica(Replica<P> replica, long nowNanos) {
-        if (replica.backoffEndNanos - nowNanos > 0
-                || (replica == failedReplica && route.getRoutableCount() > 1)
-                || !(digest.isEmpty() || digest.equals(replica.digest))) {
-            return false;
-        }
-        for (int index = 0; index < attempts.size(); index++) {
-            if (attempts.get(index).replica.worker == replica.worker) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    void sendAttempt(Target<P> target, long nowNanos) {
-        long remainingNanos = deadlineNanos - nowNanos;
+    void sendAttempt(Target target, long nowNanos) {
+        long remainingNanos = getRemainingNanos(nowNanos);
         if (inputs != null && remainingNanos > 0) {
-            // An attempt that starts later than this would almost certainly finish after the deadline.
-            long startByNanos =
-                    deadlineNanos - Math.min(route.serviceTime.getMeanNanos() * 3 / 4, remainingNanos * 3 / 4);
-            Attempt<P> attempt = target.replica().worker.sendDispatch(this, target, inputs, nowNanos, startByNanos);
-            attempts.add(attempt);
+            gatewayQueueNanos = criteria.getExecutionCount() == 1 ? nowNanos - submittedNanos : gatewayQueueNanos;
             attemptCount++;
-            lastWorkerId = attempt.replica.worker.workerId;
-            attempt.onSent(inputBytes);
+            workerId = target.replica().workerId;
+            attempts.add(new Attempt<>(this, route, target, nowNanos));
+            attempts.getLast().sendInputs(inputs, inputBytes, nowNanos + remainingNanos);
         }
     }
 
     void onAttemptCompleted(Attempt<P> attempt, Completed completed, P outputs) {
         attempts.remove(attempt);
-        String resultDigest = attempt.replica.digest;
-        if (isFinished()) {
+        String digest = attempt.replica.digest;
+        if (state == State.FINISHED) {
             return;
         }
+        workerId = attempt.replica.workerId;
         if (completed.getStatus() == Completed.Status.INVALID_INPUT) {
+            route.statistics.recordInvalidInput(digest);
             failCall(Failure.createInvalid(
                     Reason.BAD_REQUEST,
-                    "model '" + route.name + "' rejected the inputs: " + completed.getErrorMessage()));
-        } else if (context.policy.findApproval(route.name, resultDigest) == null) {
-            onAttemptFailed(attempt, Reason.DIGEST_REVOKED, "ran on " + resultDigest + ", which is no longer approved");
-        } else if (!context.host.hasLease()) {
+                    "model '" + model.name + "' rejected the inputs: " + completed.getErrorMessage()));
+        } else if (!model.isApproved(digest)) {
+            onAttemptFailed(attempt, Reason.DIGEST_REVOKED, "ran on " + digest + ", which is no longer approved");
+        } else if (!route.host.hasLease()) {
             failWithFallback(
                     Reason.DIGEST_REVOKED,
-                    "ran on " + resultDigest + ", whose approval cannot be confirmed: this gateway's lease expired");
+                    "ran on " + digest + ", whose approval cannot be confirmed: this gateway's lease expired");
         } else {
             finishCall();
-            route.statistics.recordResult(resultDigest, context.scheduler.getNanos() - caller.getArrivalNanos());
-            context.demand.markActive(route);
+            route.statistics.recordResult(digest, scheduler.getNanos() - caller.getArrivalNanos());
             caller.onResult(
-                    resultDigest,
+                    digest,
                     outputs,
                     new CallTrace(
-                            attempt.replica.worker.workerId,
+                            workerId,
                             attemptCount,
-                            completed.getQueueNanos(),
+                            gatewayQueueNanos + completed.getQueueNanos(),
                             completed.getServiceNanos()));
         }
     }
 
     void onAttemptRefused(Attempt<P> attempt, Refused.Cause cause) {
         attempts.remove(attempt);
-        refusalCount++;
-        if (isFinished() || attempt.overdue || hasPendingAttempt()) {
-            // An overdue attempt was replaced already, unless the budget forbade it.
-            if (!isFinished() && attempts.isEmpty() && !route.isWaiting(this)) {
-                dispatchCall();
-            }
-        } else if (cause != Refused.Cause.EXPIRED
-                || deadlineNanos - context.scheduler.getNanos() > route.serviceTime.getMeanNanos()) {
+        criteria.recordRefusal();
+        if (state == State.FINISHED || hasPendingAttempt()) {
+            return;
+        }
+        boolean hopeless = cause == Refused.Cause.EXPIRED
+                && getRemainingNanos(scheduler.getNanos()) <= model.serviceTime.getMeanNanos();
+        // An overdue attempt was replaced already, unless the budget forbade it.
+        if (!hopeless && (attempt.isPending() || attempts.isEmpty())) {
             dispatchCall();
         }
     }
 
+    void onModelFailed(Attempt<P> attempt, Completed completed) {
+        modelFailureCount++;
+        if (completed.getCrashed() && ++crashCount == THRESHOLDS.maxModelFailures() && inputs != null) {
+            route.quarantine.addInput(inputBytes, route.host.computeChecksum(inputs));
+        }
+        onAttemptFailed(
+                attempt,
+                Reason.MODEL_FAILED,
+                "failed on " + attempt.replica.workerId + ": " + completed.getErrorMessage());
+    }
+
     void onAttemptFailed(Attempt<P> attempt, Reason reason, String detail) {
         attempts.remove(attempt);
-        if (isFinished()) {
-            return;
-        }
-        failedReplica = attempt.replica;
+        criteria.recordFailure(attempt.replica);
         timeoutReason = reason;
-        modelFailureCount += reason == Reason.MODEL_FAILED ? 1 : 0;
-        if (hasPendingAttempt() || route.isWaiting(this)) {
+        if (state == State.FINISHED || hasPendingAttempt()) {
             return;
         }
-        boolean retryable = modelFailureCount < MAX_MODEL_FAILURES && route.admission.canServeInTime(this);
-        if (!(retryable && tryRepeat(AttemptEvent.RETRIED)) && attempts.isEmpty()) {
+        long nowNanos = scheduler.getNanos();
+        boolean retryable = route.admission.canServeInTime(criteria.digest, getRemainingNanos(nowNanos), nowNanos);
+        if (!(retryable && tryRepeat(AttemptEvent.RETRIED)) && attempts.stream().allMatch(Attempt::isCancelled)) {
             failWithFallback(reason, detail);
         }
     }
 
     void onAttemptOverdue() {
-        if (!hasPendingAttempt() && !route.isWaiting(this)) {
+        if (!hasPendingAttempt()) {
             tryRepeat(AttemptEvent.HEDGED);
         }
     }
 
-    void failWithFallback(Reason reason, String detail) {
-        failCall(route.createFallback(reason, detail));
+    /** An attempt has computed for {@code computedNanos}, far longer than the model's requests do, and goes on. */
+    void onAttemptOverrun(long computedNanos) {
+        if (!route.admitOverrun(this, scheduler.getNanos() - computedNanos)) {
+            failWithFallback(
+                    Reason.DEADLINE,
+                    "was stopped after computing for " + computedNanos / MILLISECOND
+                            + "ms, because such requests held half of its slots while others waited");
+        }
     }
 
-    /** Whether no attempt has been sent yet. */
-    boolean isUndispatched() {
-        return refusalCount == 0 && executionCount == 1;
+    /** The leader cannot load the replica that the call waits for. A call that has only just arrived is refused. */
+    void onLoadBlocked(BlockedModel.Cause cause, String detail) {
+        if (cause == BlockedModel.Cause.LOADS_FAIL) {
+            failWithFallback(Reason.MODEL_FAILED, detail);
+        } else if (attemptCount == 0 && scheduler.getNanos() - submittedNanos < 2 * THRESHOLDS.reportIntervalNanos()) {
+            failCall(route.refusals.createOverload(Reason.MODEL_LOADING, detail, SECOND));
+        } else {
+            failWithFallback(Reason.DEADLINE, detail);
+        }
+    }
+
+    void failWithFallback(Reason reason, String detail) {
+        failCall(route.refusals.createFallback(reason, detail));
     }
 
     /** Whether an attempt has been hedged: another one is under way, or the call waits to send one. */
@@ -247,34 +266,37 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
         return attempts.size() > 1 || route.isWaiting(this);
     }
 
+    /** Whether the call counts on an attempt, or waits to send one. */
     private boolean hasPendingAttempt() {
-        for (int index = 0; index < attempts.size(); index++) {
-            if (!attempts.get(index).overdue) {
-                return true;
-            }
-        }
-        return false;
+        return route.isWaiting(this)
+                || (!attempts.isEmpty() && attempts.stream().anyMatch(Attempt::isPending));
     }
 
     private boolean tryRepeat(AttemptEvent event) {
-        long nowNanos = context.scheduler.getNanos();
-        if (executionCount >= MAX_EXECUTIONS || deadlineNanos - nowNanos < route.serviceTime.getMeanNanos()) {
+        long nowNanos = scheduler.getNanos();
+        if (criteria.getExecutionCount() >= THRESHOLDS.maxExecutions()
+                || modelFailureCount >= THRESHOLDS.maxModelFailures()
+                || getRemainingNanos(nowNanos) < model.serviceTime.getMeanNanos()) {
             return false;
         }
         if (!route.retryBudget.tryWithdraw(nowNanos)) {
             route.statistics.recordAttempt(AttemptEvent.BUDGET_EXHAUSTED);
             return false;
         }
-        executionCount++;
+        // Only the newest overdue attempt goes on, so one request never holds more than two slots.
+        for (int index = 0; index < attempts.size() - 1; index++) {
+            attempts.get(index).cancelAttempt();
+        }
+        criteria.recordRepeat();
         route.statistics.recordAttempt(event);
         dispatchCall();
         return true;
     }
 
     private void dispatchCall() {
-        long nowNanos = context.scheduler.getNanos();
-        Target<P> target = route.selectTarget(this, nowNanos);
-        if (target != null && route.admission.isShallow(target)) {
+        long nowNanos = scheduler.getNanos();
+        Target target = route.replicas.selectTarget(criteria, nowNanos);
+        if (target != null && route.replicas.isShallow(target)) {
             sendAttempt(target, nowNanos);
         } else {
             route.addWaitingCall(this);
@@ -282,9 +304,10 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     private void startDeadlineTimer() {
-        if (deadlineTimer == null) {
-            deadlineTimer = context.scheduler.schedule(deadlineNanos - context.scheduler.getNanos(), this::onDeadline);
+        if (deadlineTimer != null) {
+            deadlineTimer.cancel();
         }
+        deadlineTimer = scheduler.schedule(getRemainingNanos(scheduler.getNanos()), this::onDeadline);
     }
 
     private void onDeadline() {
@@ -292,37 +315,40 @@ public final class Call<P> implements CallHandle<P>, TokenCallback {
             onTokenDenied(0);
             return;
         }
-        if (route.isWaiting(this)) {
-            route.admission.onWaitExpired();
+        if (route.isWaiting(this) && !route.replicas.hasReplica("")) {
+            route.loads.onWaitExpired();
         }
+        attempts.stream()
+                .filter(Attempt::isComputing)
+                .findFirst()
+                .ifPresent(attempt -> route.statistics.recordTimeout(attempt.replica.digest));
         failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos));
     }
 
     private void failCall(Failure failure) {
+        long queueNanos =
+                inputs != null && attemptCount == 0 ? scheduler.getNanos() - submittedNanos : gatewayQueueNanos;
         if (finishCall()) {
-            route.recordFailure(failure.reason());
-            caller.onFailure(failure, new CallTrace(lastWorkerId, attemptCount, 0, 0));
+            route.statistics.recordFailure(failure.reason());
+            caller.onFailure(failure, new CallTrace(workerId, attemptCount, queueNanos, 0));
         }
     }
 
     /** Releases everything that the call holds. Returns true exactly once. */
     private boolean finishCall() {
-        if (isFinished()) {
+        if (state == State.FINISHED) {
             return false;
         }
         if (state == State.ADMITTED) {
-            route.onCallFinished(this);
+            route.onCallFinished(this, inputBytes);
         }
         state = State.FINISHED;
         if (deadlineTimer != null) {
             deadlineTimer.cancel();
         }
-        for (int index = 0; index < attempts.size(); index++) {
-            attempts.get(index).cancelAttempt();
-        }
+        attempts.forEach(Attempt::cancelAttempt);
         if (inputs != null) {
-            route.addInputBytes(-inputBytes);
-            context.host.releasePayload(inputs);
+            route.host.releasePayload(inputs);
             inputs = null;
         }
         return true;

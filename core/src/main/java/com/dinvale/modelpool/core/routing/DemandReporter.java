@@ -1,56 +1,48 @@
 package com.dinvale.modelpool.core.routing;
 
-import static com.dinvale.modelpool.core.routing.RoutingContext.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
-import com.dinvale.modelpool.api.proto.ModelDemand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Tells the leader about the models that had traffic: every 50 ms, and at once for one that has no replica. */
-final class DemandReporter<P> {
-    static final long INTERVAL_NANOS = 50 * MILLISECOND;
+/** Tells the leader about the models that had traffic: periodically, and at once for one that has no replica. */
+final class DemandReporter {
     private static final int MAX_EJECTIONS_PER_REPORT = 256;
 
     private final Scheduler scheduler;
-    private final RouterHost<P> host;
+    private final Consumer<DemandReport> leader;
     private final Scheduler.Timer timer;
     private final List<Ejection> ejections = new ArrayList<>();
-    private List<ModelRoute<P>> activeRoutes = new ArrayList<>();
+    private List<ModelStatistics> activeModels = new ArrayList<>();
     private long reportedNanos;
     private boolean earlyReportScheduled;
 
-    DemandReporter(Scheduler scheduler, RouterHost<P> host) {
+    DemandReporter(Scheduler scheduler, Consumer<DemandReport> leader) {
         this.scheduler = scheduler;
-        this.host = host;
+        this.leader = leader;
         reportedNanos = scheduler.getNanos();
-        timer = scheduler.scheduleRepeating(INTERVAL_NANOS, this::sendReport);
+        timer = scheduler.scheduleRepeating(THRESHOLDS.reportIntervalNanos(), this::sendReport);
     }
 
-    /** Includes {@code route} in the next report. */
-    void markActive(ModelRoute<P> route) {
-        if (!route.listedForReport) {
-            route.listedForReport = true;
-            activeRoutes.add(route);
-        }
+    /** Includes {@code statistics} in the next report. */
+    void markActive(ModelStatistics statistics) {
+        activeModels.add(statistics);
     }
 
-    void addEjection(Replica<P> replica, String cause) {
+    void addEjection(Ejection ejection) {
         if (ejections.size() < MAX_EJECTIONS_PER_REPORT) {
-            ejections.add(Ejection.newBuilder()
-                    .setWorkerId(replica.worker.workerId)
-                    .setModel(replica.route.name)
-                    .setCause(cause)
-                    .build());
+            ejections.add(ejection);
         }
     }
 
     void scheduleEarlyReport() {
         if (!earlyReportScheduled) {
             earlyReportScheduled = true;
-            scheduler.schedule(Math.max(0, reportedNanos + 2 * MILLISECOND - scheduler.getNanos()), () -> {
+            scheduler.schedule(Math.max(0, reportedNanos + THRESHOLDS.pollNanos() - scheduler.getNanos()), () -> {
                 earlyReportScheduled = false;
                 sendReport();
             });
@@ -65,24 +57,15 @@ final class DemandReporter<P> {
         long nowNanos = scheduler.getNanos();
         long intervalNanos = Math.max(1, nowNanos - reportedNanos);
         reportedNanos = nowNanos;
-        if (activeRoutes.isEmpty() && ejections.isEmpty()) {
+        if (activeModels.isEmpty() && ejections.isEmpty()) {
             return;
         }
         DemandReport.Builder report =
                 DemandReport.newBuilder().setIntervalNanos(intervalNanos).addAllEjections(ejections);
         ejections.clear();
-        List<ModelRoute<P>> routes = activeRoutes;
-        activeRoutes = new ArrayList<>();
-        for (ModelRoute<P> route : routes) {
-            route.listedForReport = false;
-            ModelDemand.Builder demand = route.statistics.takeDemand();
-            report.addModels(demand.setModel(route.name)
-                    .setWaitingCount(route.getWaitingCount())
-                    .setServiceNanos(route.serviceTime.getMeanNanos()));
-            if (route.getWaitingCount() > 0) {
-                markActive(route);
-            }
-        }
-        host.reportDemand(report.build());
+        List<ModelStatistics> models = activeModels;
+        activeModels = new ArrayList<>();
+        models.forEach(statistics -> report.addModels(statistics.takeDemand()));
+        leader.accept(report.build());
     }
 }

@@ -14,6 +14,11 @@ public interface InferenceCall<P> {
     /** Returns the requested digest, or an empty string for any approved one. */
     String getModelVersion();
 
+    /** Whether the sender has also sent the request to another gateway, so that it may use only spare quota. */
+    default boolean isDuplicate() {
+        return false;
+    }
+
     long getArrivalNanos();
 
     /** Returns the caller's timeout, counted from arrival, or {@link Long#MAX_VALUE} if it set none. */

@@ -4,21 +4,26 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One model's counters at one gateway: totals for metrics, and the current interval's for the demand report. */
 public final class ModelStatistics {
-    private static final long[] BUCKET_MILLIS = {5, 10, 25, 35, 50, 75, 100, 180, 250, 500, 1000, 2500, 5000, 10_000};
-
     /** Upper bounds of the latency buckets; one more bucket holds the rest. */
-    public static final List<Double> LATENCY_BUCKET_SECONDS = java.util.Arrays.stream(BUCKET_MILLIS)
-            .mapToObj(millis -> millis / 1000.0)
-            .toList();
+    public static final List<Double> LATENCY_BUCKET_SECONDS =
+            List.of(0.005, 0.01, 0.025, 0.035, 0.05, 0.075, 0.1, 0.18, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0);
+
+    private static final int MAX_LATENCY_SAMPLES = 64;
 
     /** What can happen to an attempt, besides its reply. */
     public enum AttemptEvent {
         SENT,
-        /** The worker did not execute it. */
+        /** The worker did not start it, or stopped it. */
         REFUSED,
         /** It repeats an attempt that failed. */
         RETRIED,
@@ -28,18 +33,50 @@ public final class ModelStatistics {
         BUDGET_EXHAUSTED
     }
 
+    /** What the replicas of one digest have answered since the gateway started. */
+    public static final class Totals {
+        private final long[] latencyCounts = new long[LATENCY_BUCKET_SECONDS.size() + 1];
+        private long latencySumNanos;
+        private long invalidCount;
+        private long modelFailureCount;
+        private long timeoutCount;
+
+        /** Returns the number of results in each latency bucket, not cumulative. */
+        public long[] copyLatencyCounts() {
+            return latencyCounts.clone();
+        }
+
+        public long getLatencySumNanos() {
+            return latencySumNanos;
+        }
+
+        public long getInvalidCount() {
+            return invalidCount;
+        }
+
+        public long getTimeoutCount() {
+            return timeoutCount;
+        }
+
+        public long getModelFailureCount() {
+            return modelFailureCount;
+        }
+    }
+
+    private final ModelContext model;
+    private final Consumer<ModelStatistics> onActive;
     private final long[] failureCounts = new long[Reason.values().length];
     private final long[] attemptCounts = new long[AttemptEvent.values().length];
-    private final long[] latencyCounts = new long[BUCKET_MILLIS.length + 1];
-    private long latencySumNanos;
+    private final Totals totals = new Totals();
+    private final Map<String, Totals> totalsByDigest = new ConcurrentHashMap<>();
+    private final Totals unlistedTotals = new Totals();
     private long ejectionCount;
-    private long offeredCount;
-    private ModelDemand.Builder demand = ModelDemand.newBuilder();
+    private ModelDemand.@Nullable Builder demand;
 
-    ModelStatistics() {}
-
-    public long getOfferedCount() {
-        return offeredCount;
+    /** {@code onActive} is told once after each {@link #takeDemand} that there is something to report. */
+    ModelStatistics(ModelContext model, Consumer<ModelStatistics> onActive) {
+        this.model = model;
+        this.onActive = onActive;
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -52,50 +89,73 @@ public final class ModelStatistics {
         return attemptCounts[event.ordinal()];
     }
 
-    /** Returns the number of results in each latency bucket, not cumulative. */
-    public long[] copyLatencyCounts() {
-        return latencyCounts.clone();
+    /** Returns the results of all digests, revoked ones included. */
+    public Totals getTotals() {
+        return totals;
     }
 
-    public long getLatencySumNanos() {
-        return latencySumNanos;
+    /** Returns the totals of each approved digest, while the model has or had several. Any thread may iterate over them. */
+    public Map<String, Totals> getTotalsByDigest() {
+        return Collections.unmodifiableMap(totalsByDigest);
     }
 
     public long getEjectionCount() {
         return ejectionCount;
     }
 
-    void recordOffer() {
-        offeredCount++;
-        demand.setOfferedCount(demand.getOfferedCount() + 1);
+    /** Returns whether this is the first request of the interval. */
+    boolean recordOffer() {
+        ModelDemand.Builder current = markActive();
+        return current.setOfferedCount(current.getOfferedCount() + 1).getOfferedCount() == 1;
     }
 
     @SuppressWarnings("EnumOrdinal")
     void recordFailure(Reason reason) {
         failureCounts[reason.ordinal()]++;
+        ModelDemand.Builder current = markActive();
         if (reason == Reason.QUOTA_EXCEEDED) {
-            demand.setQuotaRefusalCount(demand.getQuotaRefusalCount() + 1);
+            current.setQuotaRefusalCount(current.getQuotaRefusalCount() + 1);
         } else if (reason == Reason.NO_CAPACITY) {
-            demand.setCapacityRefusalCount(demand.getCapacityRefusalCount() + 1);
+            current.setCapacityRefusalCount(current.getCapacityRefusalCount() + 1);
         } else if (reason == Reason.MODEL_LOADING) {
-            demand.setLoadingRefusalCount(demand.getLoadingRefusalCount() + 1);
+            current.setLoadingRefusalCount(current.getLoadingRefusalCount() + 1);
         } else if (reason.getOutcome() == Outcome.FALLBACK) {
-            demand.setFallbackCount(demand.getFallbackCount() + 1);
+            current.setFallbackCount(current.getFallbackCount() + 1);
         }
     }
 
     void recordResult(String digest, long latencyNanos) {
         int bucket = 0;
-        while (bucket < BUCKET_MILLIS.length && latencyNanos > BUCKET_MILLIS[bucket] * RoutingContext.MILLISECOND) {
+        while (bucket < LATENCY_BUCKET_SECONDS.size()
+                && (double) latencyNanos > LATENCY_BUCKET_SECONDS.get(bucket) * 1e9) {
             bucket++;
         }
-        latencyCounts[bucket]++;
-        latencySumNanos += latencyNanos;
+        for (Totals counted : List.of(totals, getTotals(digest))) {
+            counted.latencyCounts[bucket]++;
+            counted.latencySumNanos += latencyNanos;
+        }
         DigestOutcomes.Builder outcomes = getOutcomes(digest);
         outcomes.setResultCount(outcomes.getResultCount() + 1);
+        if (model.getPolicy().getApprovedCount() > 1 && outcomes.getLatencyMicrosCount() < MAX_LATENCY_SAMPLES) {
+            outcomes.addLatencyMicros(Math.clamp(latencyNanos / 1000, 0, Integer.MAX_VALUE));
+        }
+    }
+
+    /** A request was running on {@code digest} at its deadline. */
+    void recordTimeout(String digest) {
+        getTotals(digest).timeoutCount++;
+        DigestOutcomes.Builder outcomes = getOutcomes(digest);
+        outcomes.setTimeoutCount(outcomes.getTimeoutCount() + 1);
+    }
+
+    void recordInvalidInput(String digest) {
+        getTotals(digest).invalidCount++;
+        DigestOutcomes.Builder outcomes = getOutcomes(digest);
+        outcomes.setInvalidCount(outcomes.getInvalidCount() + 1);
     }
 
     void recordModelFailure(String digest) {
+        getTotals(digest).modelFailureCount++;
         DigestOutcomes.Builder outcomes = getOutcomes(digest);
         outcomes.setModelFailureCount(outcomes.getModelFailureCount() + 1);
     }
@@ -109,19 +169,47 @@ public final class ModelStatistics {
         ejectionCount++;
     }
 
-    /** Returns the counts since the previous call. */
+    void updateDigests() {
+        totalsByDigest.keySet().removeIf(digest -> !model.isApproved(digest));
+        if (model.getPolicy().getApprovedCount() > 1) {
+            model.getPolicy()
+                    .getApprovedList()
+                    .forEach(approval -> totalsByDigest.putIfAbsent(approval.getDigest(), new Totals()));
+        }
+    }
+
+    /** Includes the model in the next report, and returns the current interval's counts. */
+    ModelDemand.Builder markActive() {
+        if (demand == null) {
+            demand = ModelDemand.newBuilder();
+            onActive.accept(this);
+        }
+        return demand;
+    }
+
+    /** Returns the counts since the previous call. The model stays active while requests wait. */
     ModelDemand.Builder takeDemand() {
-        ModelDemand.Builder taken = demand;
-        demand = ModelDemand.newBuilder();
-        return taken;
+        ModelDemand.Builder taken = markActive();
+        demand = null;
+        if (model.getWaitingCount() > 0) {
+            markActive();
+        }
+        return taken.setModel(model.name)
+                .setWaitingCount(model.getWaitingCount())
+                .setServiceNanos(model.serviceTime.getMeanNanos());
+    }
+
+    private Totals getTotals(String digest) {
+        return totalsByDigest.getOrDefault(digest, unlistedTotals);
     }
 
     private DigestOutcomes.Builder getOutcomes(String digest) {
-        for (int index = 0; index < demand.getDigestsCount(); index++) {
-            if (demand.getDigestsBuilder(index).getDigest().equals(digest)) {
-                return demand.getDigestsBuilder(index);
+        ModelDemand.Builder current = markActive();
+        for (int index = 0; index < current.getDigestsCount(); index++) {
+            if (current.getDigestsBuilder(index).getDigest().equals(digest)) {
+                return current.getDigestsBuilder(index);
             }
         }
-        return demand.addDigestsBuilder().setDigest(digest);
+        return current.addDigestsBuilder().setDigest(digest);
     }
 }

@@ -6,10 +6,13 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
-import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.core.routing.admission.LoadTracker;
+import com.dinvale.modelpool.core.routing.admission.Occupancy;
+import com.dinvale.modelpool.core.routing.admission.Refusals;
+import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,18 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router<P> {
     private static final int MAX_QUOTED_LENGTH = 128;
-    static final int FAILOVER_PUSHBACK_MILLIS = 100;
 
-    private final RoutingContext<P> context;
-    private final PolicyRelay<P> relay;
+    private final RoutingContext context;
+    private final ModelRoute.Shared<P> shared;
     private final Map<String, ModelRoute<P>> routes = new LinkedHashMap<>();
     private final Set<WorkerConnection<P>> workers = new LinkedHashSet<>();
     private final List<ModelRoute<P>> blockedRoutes = new ArrayList<>();
     private boolean draining;
 
     public Router(Scheduler scheduler, RandomGenerator random, RouterHost<P> host, RoutingOptions options) {
-        context = new RoutingContext<>(scheduler, random, host, options);
-        relay = new PolicyRelay<>(context);
+        context = new RoutingContext(scheduler, random, options.gatewayId());
+        DemandReporter demand = new DemandReporter(scheduler, host::reportDemand);
+        shared = new ModelRoute.Shared<>(
+                context, host, options.hedging(), demand, new LoadTracker(scheduler, null), new Occupancy(null));
     }
 
     /** Starts admission, which may invoke callbacks of {@code caller}. Returns null if it has failed already. */
@@ -53,33 +57,45 @@ public final class Router<P> {
             }
             caller.onFailure(failure, CallTrace.NONE);
         } else if (route != null) {
-            route.recordOffer(context.scheduler.getNanos());
+            if (route.statistics.recordOffer()
+                    && !route.replicas.hasReplica("")
+                    && !route.loads.isLoading()
+                    && route.model.getWaitingCount() == 0
+                    && route.loads.describeBlock(context.scheduler.getNanos()) == null) {
+                shared.demand().scheduleEarlyReport();
+            }
             Call<P> call = new Call<>(route, caller, digest);
-            call.acquireToken();
-            return call.isFinished() ? null : call;
+            return call.acquireToken() ? call : null;
         }
         return null;
     }
 
+    /** Counts a request that a front end has refused by itself. */
+    public void recordRefusal(String modelName, Reason reason) {
+        ModelRoute<P> route = routes.get(modelName);
+        if (route != null) {
+            route.statistics.recordOffer();
+            route.statistics.recordFailure(reason);
+        }
+    }
+
     private @Nullable Failure checkRequest(InferenceCall<P> caller, @Nullable ModelRoute<P> route, String digest) {
-        if (draining || !context.host.hasLease()) {
-            Reason reason = draining ? Reason.DRAINING : Reason.POLICY_STALE;
-            return new Failure(
-                    reason,
-                    reason + ": gateway '" + context.options.gatewayId() + "' cannot serve model "
-                            + quote(caller.getModelName()) + ", because "
-                            + (draining ? "it is shutting down" : "it holds no approval lease") + "; try another",
-                    route == null ? "" : route.policy.getFallback(),
-                    FAILOVER_PUSHBACK_MILLIS + context.random.nextInt(FAILOVER_PUSHBACK_MILLIS));
+        if (draining || !shared.host().hasLease()) {
+            return Refusals.createFailover(
+                    draining ? Reason.DRAINING : Reason.POLICY_STALE,
+                    "gateway '" + context.gatewayId + "' cannot serve model " + quote(caller.getModelName())
+                            + ", because " + (draining ? "it is shutting down" : "it holds no approval lease"),
+                    route == null ? "" : route.model.getPolicy().getFallback(),
+                    context.random);
         }
         if (route == null) {
             return Failure.createInvalid(
                     Reason.UNKNOWN_MODEL, "model " + quote(caller.getModelName()) + " is not in the pool");
         }
-        if (!digest.isEmpty() && context.policy.findApproval(route.name, digest) == null) {
+        if (!digest.isEmpty() && !route.model.isApproved(digest)) {
             return Failure.createInvalid(
                     Reason.UNKNOWN_MODEL,
-                    "model '" + route.name + "' has no version " + quote(caller.getModelVersion())
+                    "model '" + route.model.name + "' has no version " + quote(caller.getModelVersion())
                             + "; a version is an approved digest, or empty for any");
         }
         return null;
@@ -91,31 +107,17 @@ public final class Router<P> {
 
     /** After this returns, no result comes from a digest that {@code policy} does not approve. */
     public void applyPolicy(PolicySnapshot policy) {
-        Set<String> changedModels = findChangedApprovals(context.policy, policy);
-        context.policy = policy;
-        List<String> gatewayIds = policy.getPolicy().getGatewaysList().stream()
-                .map(GatewayMember::getId)
-                .sorted()
-                .toList();
-        int gatewayCount = Math.max(1, gatewayIds.size());
-        int gatewayIndex = Math.max(0, gatewayIds.indexOf(context.options.gatewayId()));
-        boolean gatewaysChanged = gatewayCount != context.gatewayCount || gatewayIndex != context.gatewayIndex;
-        context.gatewayCount = gatewayCount;
-        context.gatewayIndex = gatewayIndex;
+        Set<String> changedModels = findChangedApprovals(context.getPolicy(), policy);
+        boolean gatewaysChanged = context.setPolicy(policy);
 
         List<ModelRoute<P>> previousRoutes = List.copyOf(routes.values());
         routes.keySet().removeIf(name -> policy.findModel(name) == null);
         for (ModelPolicy model : policy.getPolicy().getModelsList()) {
-            routes.computeIfAbsent(model.getName(), unused -> new ModelRoute<>(context, model))
+            routes.computeIfAbsent(model.getName(), _ -> new ModelRoute<>(shared, model))
                     .setPolicy(model, gatewaysChanged);
         }
         previousRoutes.forEach(ModelRoute::failUnservableCalls);
-        for (WorkerConnection<P> worker : workers) {
-            if (worker.listsAnyModel(changedModels)) {
-                worker.updateReplicas();
-            }
-            relay.checkWorker(worker);
-        }
+        workers.forEach(worker -> worker.onPolicy(changedModels));
     }
 
     /** Returns the models whose approved digests differ between {@code previous} and {@code next}. */
@@ -145,21 +147,18 @@ public final class Router<P> {
     }
 
     public PolicySnapshot getPolicy() {
-        return context.policy;
+        return context.getPolicy();
     }
 
     /** Registers a link that has just opened. Its owner passes the link's events to the result. */
     public WorkerConnection<P> connectWorker(String workerId, WorkerChannel<P> channel) {
-        WorkerConnection<P> worker = new WorkerConnection<>(this, context, workerId, channel);
-        workers.add(worker);
-        context.workerCount = workers.size();
-        return worker;
+        return new WorkerConnection<>(workerId, channel, shared, routes, workers);
     }
 
     /** Whether a replica is routable; an empty {@code digest} stands for any approved one. */
     public boolean isModelReady(String modelName, String digest) {
         ModelRoute<P> route = routes.get(modelName);
-        return route != null && route.hasReplica(digest);
+        return route != null && route.replicas.hasReplica(digest);
     }
 
     /** Returns the signature that a replica reported; for an empty {@code digest}, preferably the active digest's. */
@@ -168,7 +167,8 @@ public final class Router<P> {
         if (route == null) {
             return null;
         }
-        ModelSignature signature = route.signatures.get(digest.isEmpty() ? route.policy.getActiveDigest() : digest);
+        ModelSignature signature =
+                route.signatures.get(digest.isEmpty() ? route.model.getPolicy().getActiveDigest() : digest);
         return signature != null || !digest.isEmpty()
                 ? signature
                 : route.signatures.values().stream().findFirst().orElse(null);
@@ -185,13 +185,12 @@ public final class Router<P> {
 
     /** Returns the number of admitted requests that have no reply yet. */
     public int getActiveCallCount() {
-        return context.activeCallCount;
+        return shared.occupancy().getCallCount();
     }
 
     /** Returns the number of workers whose replica table has arrived on an open link. */
     public int countConnectedWorkers() {
-        return (int)
-                workers.stream().filter(worker -> worker.getTable() != null).count();
+        return (int) workers.stream().filter(WorkerConnection::hasTable).count();
     }
 
     public long getReplyTimeoutNanos() {
@@ -204,22 +203,7 @@ public final class Router<P> {
 
     /** Stops the periodic timers. */
     public void close() {
-        context.demand.close();
-        relay.close();
-    }
-
-    @Nullable
-    ModelRoute<P> findRoute(String modelName) {
-        return routes.get(modelName);
-    }
-
-    void onReplicaTable(WorkerConnection<P> worker) {
-        relay.checkWorker(worker);
-    }
-
-    void onWorkerClosed(WorkerConnection<P> worker) {
-        workers.remove(worker);
-        context.workerCount = workers.size();
-        relay.removeWorker(worker);
+        shared.demand().close();
+        context.detectorClock.close();
     }
 }

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.quota.TokenCallback;
+import java.util.Objects;
 
 /** What a {@link Router} needs from the gateway around it. */
 public interface RouterHost<P> {
@@ -13,13 +15,18 @@ public interface RouterHost<P> {
         return false;
     }
 
-    /** Takes one token of the model's quota for {@code call}, and tells it the outcome once: now or later. */
-    void acquireToken(ModelPolicy model, Call<P> call);
+    /** Takes one token of the model's quota and tells {@code callback} the outcome once: now or later. A {@code duplicate} gets only a spare token. */
+    void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
 
     void reportDemand(DemandReport report);
 
     int getPayloadBytes(P payload);
 
-    /** Frees inputs that {@link Call#submitInputs} took over. */
+    /** Returns a checksum of the contents of {@code payload}. */
+    default long computeChecksum(P payload) {
+        return Objects.hashCode(payload);
+    }
+
+    /** Frees inputs that {@link CallHandle#submitInputs} took over. */
     void releasePayload(P payload);
 }

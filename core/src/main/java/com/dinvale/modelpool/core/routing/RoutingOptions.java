@@ -4,10 +4,12 @@ package com.dinvale.modelpool.core.routing;
  * The settings of a {@link Router}.
  *
  * @param gatewayId this gateway's id in the policy's list of gateways
- * @param hedging whether an overdue attempt ejects its replica and is repeated elsewhere
+ * @param hedging whether an overdue attempt is repeated elsewhere. Without it, only a closed link or a failure runs a
+ *     request twice, but every request on a paused worker misses its deadline (journal/hedging.md). Turn it off only to
+ *     measure that.
  */
-public record RoutingOptions(String gatewayId, DispatchPolicy dispatch, boolean hedging) {
+public record RoutingOptions(String gatewayId, boolean hedging) {
     public static RoutingOptions createDefault(String gatewayId) {
-        return new RoutingOptions(gatewayId, DispatchPolicy.DEFAULT, true);
+        return new RoutingOptions(gatewayId, true);
     }
 }

@@ -215,12 +215,17 @@ public final class DispatchEndpoint<P> {
         }
 
         private void sendProbeReply(Probe probe, boolean healthy) {
-            sendMessage(
-                    WorkerMessage.newBuilder()
-                            .setProbeReply(ProbeReply.newBuilder()
-                                    .setProbeId(probe.getProbeId())
-                                    .setHealthy(healthy)),
-                    null);
+            ProbeReply.Builder reply =
+                    ProbeReply.newBuilder().setProbeId(probe.getProbeId()).setHealthy(healthy);
+            SessionAttempt attempt = attempts.get(probe.getAttemptId());
+            if (attempt != null) {
+                long runNanos = attempt.started ? scheduler.getNanos() - attempt.startNanos : 0;
+                reply.getProgressBuilder()
+                        .setRunNanos(runNanos)
+                        .setCpuNanos(runNanos)
+                        .setWaiting(!attempt.started);
+            }
+            sendMessage(WorkerMessage.newBuilder().setProbeReply(reply), null);
         }
 
         private void sendRefusal(Dispatch dispatch, Refused.Cause cause, long freeInNanos, int backlog) {

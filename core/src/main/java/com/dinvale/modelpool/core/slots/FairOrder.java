@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.DispatchMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class FairOrder<P> {
         long selectedOrder = 0;
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
-            if (replica.queue.isEmpty()) {
+            if (replica.queue.isEmpty() || replica.queue.element().dispatch.getMode() == DispatchMode.START_EXCLUSIVE) {
                 continue;
             }
             int rank = getRank(replica);

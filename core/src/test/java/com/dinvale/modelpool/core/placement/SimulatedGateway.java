@@ -4,7 +4,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.core.routing.Call;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
@@ -76,7 +76,7 @@ final class SimulatedGateway implements RouterHost<String> {
     }
 
     @Override
-    public void acquireToken(ModelPolicy model, Call<String> call) {
+    public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback call) {
         call.onTokenGranted();
     }
 

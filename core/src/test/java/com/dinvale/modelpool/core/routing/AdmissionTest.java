@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
-    private final VirtualPool pool = new VirtualPool(4, DispatchPolicy.DEFAULT, true, 1);
+    private final VirtualPool pool = new VirtualPool(4, true, 1);
     private final VirtualPool.Gateway gateway = pool.gateways.getFirst();
 
     private void addReplicas(int count, long serviceMillis) {
@@ -195,11 +195,14 @@ class AdmissionTest {
     void hedgeThatWaitsForASecondWorkerBlocksNoOtherRequest() {
         pool.addModel("model", Priority.STANDARD, 4000);
         long[] serviceNanos = {10 * MILLISECOND};
-        pool.addWorker(2).addReplica("model", 0, 0, () -> serviceNanos[0]);
+        VirtualPool.ModelProcess process = pool.addWorker(2).addReplica("model", 0, 0, () -> serviceNanos[0]);
         pool.clock.advanceBy(MILLISECOND);
         serviceNanos[0] = 3900 * MILLISECOND;
         Request slow = pool.sendRequest(0, "model");
         pool.clock.advanceBy(MILLISECOND);
+        process.setPaused(true);
+        pool.clock.advanceBy(600 * MILLISECOND);
+        process.setPaused(false);
         serviceNanos[0] = 10 * MILLISECOND;
 
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 20, 1, 0);

@@ -10,10 +10,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Compares the dispatch policies in virtual time, on the month-end pool with its shared slots saturated. A quarter of
+ * Measures dispatch in virtual time, on the month-end pool with its shared slots saturated. A quarter of
  * the critical replicas' workers pause at second 6 of 12. {@code benchmarks/dispatch/run} prints the table.
  */
 public final class DispatchComparison {
@@ -64,9 +63,9 @@ public final class DispatchComparison {
 
     private DispatchComparison() {}
 
-    static Run runWorkload(Workload workload, DispatchPolicy dispatch, long seed) {
+    static Run runWorkload(Workload workload, long seed) {
         int gatewayCount = IntStream.of(workload.gatewayIndexes).max().orElseThrow() + 1;
-        VirtualPool pool = new VirtualPool(gatewayCount, dispatch, workload.hedging, seed);
+        VirtualPool pool = new VirtualPool(gatewayCount, workload.hedging, seed);
         pool.oneWayNanos = () -> (long) (MILLISECOND
                 * (workload.roundTripMillis * (0.4 + 0.1 * pool.random.nextExponential())
                         + (pool.random.nextDouble() < workload.noiseShare ? 3 * pool.random.nextExponential() : 0)));
@@ -130,7 +129,7 @@ public final class DispatchComparison {
                 (long) (meanMillis * MILLISECOND * Math.exp(sigma * pool.random.nextGaussian() - sigma * sigma / 2));
     }
 
-    /** The arguments are the seed, then optionally the one dispatch policy to run, and a pattern for the cases. */
+    /** The arguments are the seed, then optionally a pattern for the cases. */
     @SuppressWarnings("SystemOut")
     public static void main(String[] arguments) {
         long seed = arguments.length > 0 ? Long.parseLong(arguments[0]) : 1;
@@ -151,31 +150,29 @@ public final class DispatchComparison {
                 new Case("scale 0.1", workload -> workload.scale = 0.1),
                 new Case("no hedging", workload -> workload.hedging = false));
         System.out.println(
-                "| Case | Round trip ms | Policy | p99 ms before / first second / after | In time | Attempts | Hedges | Bulk goodput of bound | Bulk p99 ms | Small |");
-        System.out.println("|---|---|---|---|---|---|---|---|---|---|");
+                "| Case | Round trip ms | p99 ms before / first second / after | In time | Attempts | Hedges | Bulk goodput of bound | Bulk p99 ms | Small |");
+        System.out.println("|---|---|---|---|---|---|---|---|---|");
         List<java.util.function.Supplier<String>> rows = new ArrayList<>();
         for (Case current : cases) {
             for (double roundTripMillis : new double[] {0.3, 3}) {
-                Stream.of(DispatchPolicy.values())
-                        .filter(dispatch -> arguments.length < 2 || arguments[1].equals(dispatch.toString()))
-                        .filter(dispatch -> arguments.length < 3 || current.name.matches(arguments[2]))
-                        .forEach(dispatch -> rows.add(() -> formatRow(current, roundTripMillis, dispatch, seed)));
+                if (arguments.length < 2 || current.name.matches(arguments[1])) {
+                    rows.add(() -> formatRow(current, roundTripMillis, seed));
+                }
             }
         }
         rows.parallelStream().map(java.util.function.Supplier::get).forEachOrdered(System.out::println);
     }
 
-    private static String formatRow(Case current, double roundTripMillis, DispatchPolicy dispatch, long seed) {
+    private static String formatRow(Case current, double roundTripMillis, long seed) {
         Workload workload = new Workload();
         workload.roundTripMillis = roundTripMillis;
         current.change.accept(workload);
-        Run run = runWorkload(workload, dispatch, seed);
+        Run run = runWorkload(workload, seed);
         long[] bulkNanos = run.bulk.listResultNanos(FAULT_SECOND + 2, END_SECOND);
-        return "| %s | %.1f | %s | %.1f / %.1f / %.1f | %.3f%% | %.2f | %.3f | %.1f%% | %d | %.2f%% |"
+        return "| %s | %.1f | %.1f / %.1f / %.1f | %.3f%% | %.2f | %.3f | %.1f%% | %d | %.2f%% |"
                 .formatted(
                         current.name,
                         roundTripMillis,
-                        dispatch,
                         run.getCriticalP99(2, FAULT_SECOND - 0.5),
                         run.getCriticalP99(FAULT_SECOND - 0.1, FAULT_SECOND + 0.9),
                         run.getCriticalP99(FAULT_SECOND + 1, END_SECOND),

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DispatchTest {
-    private final VirtualPool pool = new VirtualPool(4, DispatchPolicy.DEFAULT, true, 1);
+    private final VirtualPool pool = new VirtualPool(4, true, 1);
 
     @Test
     void criticalTailStaysAtComputeTimeBesideBusySharedSlotsAndAFailure() {
@@ -24,7 +24,7 @@ class DispatchTest {
         workload.scale = 0.5;
         workload.gatewayIndexes = new int[] {0, 0, 0, 1, 2, 3};
 
-        DispatchComparison.Run run = DispatchComparison.runWorkload(workload, DispatchPolicy.DEFAULT, 1);
+        DispatchComparison.Run run = DispatchComparison.runWorkload(workload, 1);
 
         assertThat(run.getCriticalP99(2, END_SECOND)).isLessThan(35);
         assertThat(run.getCriticalP99(FAULT_SECOND - 0.1, FAULT_SECOND + 0.9)).isLessThan(70);

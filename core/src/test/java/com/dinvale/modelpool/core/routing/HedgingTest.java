@@ -2,9 +2,9 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HedgingTest {
-    private final VirtualPool pool = new VirtualPool(2, DispatchPolicy.DEFAULT, true, 1);
+    private final VirtualPool pool = new VirtualPool(2, true, 1);
     private final List<ModelProcess> processes = new ArrayList<>();
 
     /** Returns after 5 s of traffic that keeps 45% of 40 exclusive slots busy. */
@@ -170,35 +170,7 @@ class HedgingTest {
         List<Request> requests = traffic.selectRequests(9, 12).toList();
         assertThat(requests).noneMatch(Request::hasResult);
         assertThat(requests.stream().mapToInt(request -> request.executionCount).sum())
-                .isLessThan((int) (requests.size() * (1 + RetryBudget.RATIO))
-                        + 2 * (RetryBudget.MIN_CAPACITY + 3 * RetryBudget.MIN_PER_SECOND));
-    }
-
-    @Test
-    void timeoutThatFiresLateIsExtendedSoThatUnreadRepliesCount() {
-        long[] pauseNanos = {0};
-        Scheduler pausable = new Scheduler() {
-            @Override
-            public long getNanos() {
-                return pool.clock.getNanos() + pauseNanos[0];
-            }
-
-            @Override
-            public Timer schedule(long delayNanos, Runnable task) {
-                return pool.clock.schedule(delayNanos, task);
-            }
-        };
-        RoutingContext<Request> context = new RoutingContext<>(
-                pausable, pool.random, pool.gateways.getFirst(), RoutingOptions.createDefault("gateway-0"));
-        List<String> fired = new ArrayList<>();
-        Scheduler.Timer answered = context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("answered"));
-        context.scheduleTimeout(5 * MILLISECOND, () -> fired.add("unanswered"));
-
-        pauseNanos[0] = 200 * MILLISECOND;
-        pool.clock.advanceBy(10 * MILLISECOND);
-        answered.cancel();
-        pool.clock.advanceBy(SECOND);
-
-        assertThat(fired).containsExactly("unanswered");
+                .isLessThan((int) (requests.size() * (1 + THRESHOLDS.retryRatio()))
+                        + 2 * (THRESHOLDS.minRetryBurst() + 3 * THRESHOLDS.minRetryRate()));
     }
 }

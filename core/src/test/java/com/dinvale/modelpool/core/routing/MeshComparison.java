@@ -34,7 +34,7 @@ public final class MeshComparison {
                 .flatMap(index ->
                         IntStream.range(0, index < busyCount ? weight : 1).map(_ -> index))
                 .toArray();
-        return DispatchComparison.runWorkload(workload, DispatchPolicy.START_OR_REFUSE, seed);
+        return DispatchComparison.runWorkload(workload, seed);
     }
 
     private static double getBulkShareOfBound(Run run) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.VirtualPool.DIGEST;
 import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,13 +17,11 @@ import com.dinvale.modelpool.core.routing.VirtualPool.Worker;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class TerminalReplyTest {
     private static final String NEW_DIGEST = "sha256:b";
 
-    private final VirtualPool pool = new VirtualPool(1, DispatchPolicy.DEFAULT, true, 1);
+    private final VirtualPool pool = new VirtualPool(1, true, 1);
 
     private ModelProcess startModel(long serviceMillis) {
         pool.addModel("model", Priority.STANDARD, 1000);
@@ -172,11 +171,10 @@ class TerminalReplyTest {
         assertThat(request.executionCount).isEqualTo(1);
     }
 
-    @ParameterizedTest
-    @EnumSource(DispatchPolicy.class)
-    void everyRequestGetsOneReplyByItsDeadlineUnderRandomFaults(DispatchPolicy dispatch) {
+    @Test
+    void everyRequestGetsOneReplyByItsDeadlineUnderRandomFaults() {
         for (int seed = 0; seed < 10; seed++) {
-            VirtualPool faulty = new VirtualPool(2, dispatch, true, seed);
+            VirtualPool faulty = new VirtualPool(2, true, seed);
             faulty.oneWayNanos = () -> (long) (MILLISECOND * faulty.random.nextExponential());
             faulty.addModel("critical", Priority.CRITICAL, 180);
             faulty.addModel("bulk", Priority.BULK, 1000);
@@ -223,7 +221,7 @@ class TerminalReplyTest {
             assertThat(request.replyCount).isEqualTo(1);
             assertThat(request.latencyNanos).isBetween(0L, refused ? 0 : deadlineNanos);
             assertThat(request.releaseCount).isEqualTo(refused ? 0 : 1);
-            assertThat(request.executionCount).isBetween(0, refused ? 0 : Call.MAX_EXECUTIONS);
+            assertThat(request.executionCount).isBetween(0, refused ? 0 : THRESHOLDS.maxExecutions());
             assertThat(request.lastStartNanos).isLessThan(request.arrivalNanos + deadlineNanos);
         });
     }

@@ -14,12 +14,14 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +47,11 @@ final class VirtualPool {
     LongSupplier oneWayNanos = () -> 150_000;
     PolicySnapshot policy = PolicySnapshot.NONE;
 
-    VirtualPool(int gatewayCount, DispatchPolicy dispatch, boolean hedging, long seed) {
+    VirtualPool(int gatewayCount, boolean hedging, long seed) {
         random = new SplittableRandom(seed);
         Policy.Builder initial = Policy.newBuilder().setClusterId("cluster");
         for (int index = 0; index < gatewayCount; index++) {
-            gateways.add(new Gateway(new RoutingOptions("gateway-" + index, dispatch, hedging)));
+            gateways.add(new Gateway(new RoutingOptions("gateway-" + index, hedging)));
             initial.addGateways(GatewayMember.newBuilder().setId("gateway-" + index));
         }
         changePolicy(unused -> initial);
@@ -185,6 +187,9 @@ final class VirtualPool {
         boolean impaired;
         boolean tokenAvailable = true;
 
+        /** This model's requests are admitted beyond the gateway's share of its quota. */
+        String overdrawnModel = "";
+
         Gateway(RoutingOptions options) {
             router = new Router<>(clock, random.split(), this, options);
         }
@@ -207,8 +212,10 @@ final class VirtualPool {
         }
 
         @Override
-        public void acquireToken(ModelPolicy model, Call<Request> call) {
-            if (tokenAvailable) {
+        public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback call) {
+            if (model.getName().equals(overdrawnModel)) {
+                call.onQuotaOverdrawn();
+            } else if (tokenAvailable) {
                 call.onTokenGranted();
             } else {
                 call.onTokenDenied(100 * MILLISECOND);
@@ -335,6 +342,8 @@ final class VirtualPool {
         private final LongSupplier serviceNanos;
         Completed.Status status = Completed.Status.OK;
         int executionCount;
+        int sharedExecutionCount;
+        private BitSet exclusiveSlots = new BitSet();
 
         ModelProcess(Worker worker, LongSupplier serviceNanos) {
             this.worker = worker;
@@ -344,12 +353,18 @@ final class VirtualPool {
         @Override
         public void execute(int slotIndex, Request input, Completion<Request> completion) {
             executionCount++;
+            sharedExecutionCount += exclusiveSlots.get(slotIndex) ? 0 : 1;
             input.executionCount++;
             input.lastStartNanos = clock.getNanos();
             boolean succeeds = status == Completed.Status.OK;
             scheduleReply(
                     succeeds ? serviceNanos.getAsLong() : 100_000,
                     () -> completion.complete(status, succeeds ? "" : "injected", succeeds ? input : null));
+        }
+
+        @Override
+        public void setExclusiveSlots(BitSet slotIndexes) {
+            exclusiveSlots = slotIndexes;
         }
 
         @Override

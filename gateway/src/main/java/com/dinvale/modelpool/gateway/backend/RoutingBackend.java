@@ -7,7 +7,7 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
-import com.dinvale.modelpool.core.routing.Call;
+import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.core.routing.Router;
@@ -17,9 +17,11 @@ import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link Router} to the front ends, the coordination and the workers. Confined to the gateway's loop. */
@@ -133,8 +135,8 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         }
 
         @Override
-        public void acquireToken(ModelPolicy model, Call<ByteBuf> call) {
-            coordination.acquireToken(model, call);
+        public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
+            coordination.acquireToken(model, duplicate, callback);
         }
 
         @Override
@@ -145,6 +147,15 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         @Override
         public int getPayloadBytes(ByteBuf payload) {
             return payload.readableBytes();
+        }
+
+        @Override
+        public long computeChecksum(ByteBuf payload) {
+            CRC32C checksum = new CRC32C();
+            for (ByteBuffer buffer : payload.nioBuffers()) {
+                checksum.update(buffer);
+            }
+            return checksum.getValue();
         }
 
         @Override

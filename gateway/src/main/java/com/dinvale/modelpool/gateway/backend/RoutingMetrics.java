@@ -60,14 +60,18 @@ public final class RoutingMetrics implements MeterBinder, MultiCollector {
         HistogramSnapshot.Builder durations = HistogramSnapshot.builder()
                 .name(PREFIX + "request_duration_seconds")
                 .help("Time from the arrival of a request to its result");
+        CounterSnapshot.Builder digestReplies =
+                CounterSnapshot.builder().name(PREFIX + "digest_replies").help("Outcomes of executions, by digest");
+        HistogramSnapshot.Builder digestDurations = HistogramSnapshot.builder()
+                .name(PREFIX + "digest_duration_seconds")
+                .help("Time from the arrival of a request to its result, by digest");
         for (ModelSummary model : models) {
             ModelStatistics statistics = model.statistics();
             Labels labels = Labels.of("model", model.model());
-            long[] latencyCounts = statistics.copyLatencyCounts();
             addCount(
                     requests,
                     labels.add("outcome", "result").add("reason", "OK"),
-                    LongStream.of(latencyCounts).sum());
+                    addDurations(durations, labels, statistics.getTotals()));
             for (Reason reason : Reason.values()) {
                 addCount(
                         requests,
@@ -78,19 +82,24 @@ public final class RoutingMetrics implements MeterBinder, MultiCollector {
                 addCount(attempts, labels.add("event", formatName(event)), statistics.getAttemptCount(event));
             }
             addCount(ejections, labels, statistics.getEjectionCount());
-            if (statistics.getOfferedCount() > 0) {
-                durations.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .labels(labels)
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(BUCKET_BOUNDS, latencyCounts))
-                        .sum(statistics.getLatencySumNanos() / 1e9)
-                        .build());
-            }
+            statistics.getTotalsByDigest().forEach((digest, totals) -> {
+                Labels digestLabels = labels.add("digest", digest);
+                addCount(
+                        digestReplies,
+                        digestLabels.add("outcome", "result"),
+                        addDurations(digestDurations, digestLabels, totals));
+                addCount(digestReplies, digestLabels.add("outcome", "invalid"), totals.getInvalidCount());
+                addCount(digestReplies, digestLabels.add("outcome", "error"), totals.getModelFailureCount());
+                addCount(digestReplies, digestLabels.add("outcome", "timeout"), totals.getTimeoutCount());
+            });
         }
         return MetricSnapshots.of(
                 requests.build(),
                 attempts.build(),
                 ejections.build(),
                 durations.build(),
+                digestReplies.build(),
+                digestDurations.build(),
                 createGauge("ready_replicas", "Ready, approved replicas", models, ModelSummary::readyReplicaCount),
                 createGauge(
                         "ejected_replicas", "Ready replicas out of routing", models, ModelSummary::ejectedReplicaCount),
@@ -106,14 +115,24 @@ public final class RoutingMetrics implements MeterBinder, MultiCollector {
                         loop.callAndWait(router::getReplyTimeoutNanos) / 1e9));
     }
 
-    /** A series appears with its first event, which keeps the page small with thousands of models. */
+    /** Returns the number of results in {@code totals}. */
+    private static long addDurations(
+            HistogramSnapshot.Builder histogram, Labels labels, ModelStatistics.Totals totals) {
+        long[] counts = totals.copyLatencyCounts();
+        histogram.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(BUCKET_BOUNDS, counts))
+                .sum(totals.getLatencySumNanos() / 1e9)
+                .build());
+        return LongStream.of(counts).sum();
+    }
+
+    /** A counter is exported from 0, or {@code rate()} would miss its first burst. */
     private static void addCount(CounterSnapshot.Builder counter, Labels labels, long count) {
-        if (count > 0) {
-            counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
-                    .labels(labels)
-                    .value((double) count)
-                    .build());
-        }
+        counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) count)
+                .build());
     }
 
     private static GaugeSnapshot createGauge(

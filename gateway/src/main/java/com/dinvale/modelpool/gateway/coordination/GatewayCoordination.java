@@ -17,7 +17,7 @@ import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
-import com.dinvale.modelpool.core.routing.SlowGatewayDetector;
+import com.dinvale.modelpool.core.routing.health.SlowGatewayDetector;
 import com.dinvale.modelpool.gateway.Coordination;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
@@ -92,8 +92,12 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     }
 
     @Override
-    public void acquireToken(ModelPolicy model, TokenCallback callback) {
-        coordinator.getQuotas().acquireToken(model.getName(), callback);
+    public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
+        if (duplicate) {
+            coordinator.getQuotas().acquireSpareToken(model.getName(), callback);
+        } else {
+            coordinator.getQuotas().acquireToken(model.getName(), callback);
+        }
     }
 
     @Override

@@ -119,7 +119,7 @@ final class WarmupPool implements Coordination {
     }
 
     @Override
-    public void acquireToken(ModelPolicy model, TokenCallback callback) {
+    public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
         if (model.getName().equals(REFUSED_MODEL)) {
             quota.acquireToken(REFUSED_MODEL, callback);
         } else {

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.routing;
+package com.dinvale.modelpool.core.routing.health;
 
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.routing;
+package com.dinvale.modelpool.core.routing.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

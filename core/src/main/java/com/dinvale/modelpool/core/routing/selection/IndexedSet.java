@@ -1,9 +1,10 @@
-package com.dinvale.modelpool.core.routing;
+package com.dinvale.modelpool.core.routing.selection;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A set with constant-time insertion, removal and access by index. Its order depends only on the calls made. */
 final class IndexedSet<T> {
@@ -33,6 +34,10 @@ final class IndexedSet<T> {
 
     T get(int index) {
         return elements.get(index);
+    }
+
+    void forEach(Consumer<T> action) {
+        elements.forEach(action);
     }
 
     int size() {

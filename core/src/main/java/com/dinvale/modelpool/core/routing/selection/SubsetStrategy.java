@@ -1,7 +1,9 @@
-package com.dinvale.modelpool.core.routing;
+package com.dinvale.modelpool.core.routing.selection;
 
-import static com.dinvale.modelpool.core.routing.RoutingContext.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -16,24 +18,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A hash ranks the gateways for each worker. A gateway uses the workers for which its rank is below its width, which
  * follows its demand. Every subset is a random sample of the pool, so busy gateways overlap only by chance.
  */
-final class SubsetStrategy<P> implements DispatchStrategy<P> {
-    /** The gateways that use each worker under even load. */
-    static final int MIN_WIDTH = 4;
-
-    /** The expected size of the smallest subset; a model with no more replicas is not divided. */
-    private static final int MIN_REPLICA_COUNT = 32;
-
+final class SubsetStrategy implements DispatchStrategy {
     /** Slots in the subset for each request that this gateway has in flight or waiting. */
     private static final int SLOTS_PER_REQUEST = 2;
 
     /** A subset grows at once, and shrinks one or two of these after the demand. */
     private static final long DEMAND_WINDOW_NANOS = 2 * SECOND;
 
-    private final ModelRoute<P> route;
-    private final BacklogStrategy<P> delegate;
+    private final ModelContext model;
+    private final BacklogStrategy delegate;
     private final int gatewayCount;
     private final int gatewayIndex;
-    private final Map<Replica<P>, Integer> ranksByReplica = new HashMap<>();
+    private final Map<Replica, Integer> ranksByReplica = new HashMap<>();
 
     /** A model's few replicas with a reserved share must stay reachable among its many others. */
     private final Group reservedGroup = new Group();
@@ -44,17 +40,17 @@ final class SubsetStrategy<P> implements DispatchStrategy<P> {
     private int previousPeakDemand;
     private long windowStartNanos;
 
-    SubsetStrategy(ModelRoute<P> route) {
-        this.route = route;
-        delegate = new BacklogStrategy<>(route);
-        gatewayCount = route.context.gatewayCount;
-        gatewayIndex = route.context.gatewayIndex;
-        windowStartNanos = route.context.scheduler.getNanos();
+    SubsetStrategy(ModelContext model, BacklogStrategy delegate) {
+        this.model = model;
+        this.delegate = delegate;
+        gatewayCount = model.gateway.getGatewayCount();
+        gatewayIndex = model.gateway.getGatewayIndex();
+        windowStartNanos = model.gateway.scheduler.getNanos();
     }
 
     @Override
-    public void addReplica(Replica<P> replica) {
-        int rank = computeRank(replica.worker.workerId);
+    public void addReplica(Replica replica) {
+        int rank = computeRank(replica.workerId);
         ranksByReplica.put(replica, rank);
         slotCount += replica.getSlotCount();
         Group group = getGroup(replica);
@@ -66,7 +62,7 @@ final class SubsetStrategy<P> implements DispatchStrategy<P> {
     }
 
     @Override
-    public void removeReplica(Replica<P> replica) {
+    public void removeReplica(Replica replica) {
         Integer rank = ranksByReplica.remove(replica);
         if (rank != null) {
             slotCount -= replica.getSlotCount();
@@ -87,56 +83,54 @@ final class SubsetStrategy<P> implements DispatchStrategy<P> {
         return rank;
     }
 
-    private Group getGroup(Replica<P> replica) {
-        return replica.reserved ? reservedGroup : unreservedGroup;
+    private Group getGroup(Replica replica) {
+        return replica.slots.reserved() ? reservedGroup : unreservedGroup;
     }
 
     @Override
-    public @Nullable Target<P> selectTarget(Call<P> call, long nowNanos) {
+    public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
         if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
             previousPeakDemand = nowNanos - windowStartNanos < 2 * DEMAND_WINDOW_NANOS ? peakDemand : 0;
             peakDemand = 0;
             windowStartNanos = nowNanos;
         }
-        peakDemand = Math.max(peakDemand, route.inFlightCount + route.getWaitingCount());
+        peakDemand = Math.max(peakDemand, model.getInFlightCount() + model.getWaitingCount());
         int demandWidth = Math.ceilDiv(
                 SLOTS_PER_REQUEST * Math.max(peakDemand, previousPeakDemand) * gatewayCount, Math.max(1, slotCount));
         reservedGroup.adjustWidth(demandWidth);
         unreservedGroup.adjustWidth(demandWidth);
-        return delegate.selectTarget(call, nowNanos);
+        return delegate.selectTarget(criteria, nowNanos);
     }
 
     @Override
-    public Target<P> evaluateReplica(Replica<P> replica, long nowNanos) {
-        return delegate.evaluateReplica(replica, nowNanos);
-    }
-
-    /** A request that names a digest may go to a replica outside the subset. */
-    @Override
-    public void onAttemptSent(Attempt<P> attempt) {
-        if (ranksByReplica.getOrDefault(attempt.replica, gatewayCount) < getGroup(attempt.replica).width) {
-            delegate.onAttemptSent(attempt);
-        }
+    public Target evaluateReplica(Replica replica, ReplicaCriteria criteria, long nowNanos) {
+        return delegate.evaluateReplica(replica, criteria, nowNanos);
     }
 
     @Override
-    public void onAttemptEnded(Attempt<P> attempt) {
-        delegate.onAttemptEnded(attempt);
+    public void onAttemptPlaced(Target target, long startNanos, long nowNanos) {
+        delegate.onAttemptPlaced(target, startNanos, nowNanos);
+    }
+
+    @Override
+    public void onAttemptEnded(Target target, SlotReport report, long nowNanos) {
+        delegate.onAttemptEnded(target, report, nowNanos);
     }
 
     /** Replicas of which the delegate has those whose rank is below {@code width}. */
     private final class Group {
-        final Map<Integer, Set<Replica<P>>> replicasByRank = new HashMap<>();
+        final Map<Integer, Set<Replica>> replicasByRank = new HashMap<>();
         int replicaCount;
         int width;
 
-        Set<Replica<P>> getReplicas(int rank) {
+        Set<Replica> getReplicas(int rank) {
             return replicasByRank.getOrDefault(rank, Set.of());
         }
 
         void adjustWidth(int demandWidth) {
-            int sampleWidth = Math.ceilDiv(MIN_REPLICA_COUNT * gatewayCount, Math.max(1, replicaCount));
-            int nextWidth = Math.clamp(Math.max(demandWidth, sampleWidth), MIN_WIDTH, gatewayCount);
+            int sampleWidth = Math.ceilDiv(THRESHOLDS.minPoolCount() * gatewayCount, Math.max(1, replicaCount));
+            int nextWidth =
+                    Math.clamp(Math.max(demandWidth, sampleWidth), THRESHOLDS.gatewaysPerWorker(), gatewayCount);
             while (width < nextWidth) {
                 getReplicas(width++).forEach(delegate::addReplica);
             }

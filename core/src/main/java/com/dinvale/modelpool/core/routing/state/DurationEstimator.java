@@ -1,10 +1,10 @@
-package com.dinvale.modelpool.core.routing;
+package com.dinvale.modelpool.core.routing.state;
 
 /**
  * Tracks the mean of a duration and the 99th percentile of its excess over that mean, in constant space. One sample
  * moves either by a bounded factor, so the late replies of a paused worker do not distort them.
  */
-final class DurationEstimator {
+public final class DurationEstimator {
     private static final int MEAN_WINDOW = 32;
     private static final double MIN_EXCESS_NANOS = 200_000;
     private static final double INCREASE_FACTOR = 1.25;
@@ -12,26 +12,22 @@ final class DurationEstimator {
     private static final double DECREASE_FACTOR = Math.pow(INCREASE_FACTOR, -1.0 / 99);
 
     private long meanNanos;
-    private double excessNanos;
+    private double excessNanos = 5_000_000;
     private int sampleCount;
 
-    DurationEstimator(long initialExcessNanos) {
-        excessNanos = (double) initialExcessNanos;
-    }
-
     /** Sets the mean that holds until the first sample. */
-    void setPriorMean(long nanos) {
+    public void setPriorMean(long nanos) {
         if (sampleCount == 0 && nanos > 0 && (meanNanos == 0 || nanos < meanNanos)) {
             meanNanos = nanos;
         }
     }
 
     /** Makes the next sample replace the mean. */
-    void restartMean() {
+    public void restartMean() {
         sampleCount = 0;
     }
 
-    void addSample(long nanos) {
+    public void addSample(long nanos) {
         excessNanos = nanos - meanNanos > excessNanos && sampleCount > 0
                 ? excessNanos * INCREASE_FACTOR
                 : Math.max(MIN_EXCESS_NANOS, excessNanos * DECREASE_FACTOR);
@@ -41,17 +37,17 @@ final class DurationEstimator {
     }
 
     /** Returns the mean, or 0 if it is unknown. */
-    long getMeanNanos() {
+    public long getMeanNanos() {
         return meanNanos;
     }
 
     /** Returns the 99th percentile of the excess over the mean. */
-    long getExcessNanos() {
+    public long getExcessNanos() {
         return (long) excessNanos;
     }
 
     /** Returns a duration that well under 1% of the samples exceed. */
-    long getUpperBoundNanos() {
+    public long getUpperBoundNanos() {
         return meanNanos + (long) (1.5 * excessNanos);
     }
 }

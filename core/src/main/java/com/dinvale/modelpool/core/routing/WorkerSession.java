@@ -1,0 +1,177 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.Cancel;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Dispatch;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.Probe;
+import com.dinvale.modelpool.api.proto.Progress;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.routing.selection.Replica;
+import com.dinvale.modelpool.core.routing.state.RoutingContext;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The dispatch protocol on one open link: its unanswered attempts, the worker's clock, and the link's liveness. */
+final class WorkerSession<P> {
+    /** The clock offset may fall by 1% of the elapsed time, which covers any drift. */
+    private static final int DRIFT_DIVISOR = 100;
+
+    /** Gets the replies to one attempt. A refusal, a completion or the loss of the worker is the last call. */
+    interface AttemptListener<P> {
+        void onStarted(long waitNanos, long nowNanos);
+
+        /** {@code progress} is null if the worker does not hold the attempt. */
+        void onProgress(@Nullable Progress progress);
+
+        void onRefused(Refused refused, long nowNanos);
+
+        void onCompleted(Completed completed, P outputs, long nowNanos);
+
+        void onWorkerLost(long nowNanos);
+    }
+
+    private final RoutingContext context;
+    private final WorkerChannel<P> channel;
+    private final IntSupplier workerCount;
+    private final Runnable onDead;
+    private final Map<Long, AttemptListener<P>> attempts = new LinkedHashMap<>();
+    private long nextId = 1;
+    private long heardNanos;
+
+    /** The worker's clock minus this gateway's. Each message gives a lower bound, so deadlines err toward early. */
+    private long clockOffsetNanos;
+
+    private Scheduler.Timer livenessTimer;
+    private boolean heard;
+    private boolean awaitingLiveness;
+    private boolean closed;
+
+    /** {@code onDead} runs when the worker has stayed silent, before {@code channel} is closed. */
+    WorkerSession(RoutingContext context, WorkerChannel<P> channel, IntSupplier workerCount, Runnable onDead) {
+        this.context = context;
+        this.channel = channel;
+        this.workerCount = workerCount;
+        this.onDead = onDead;
+        heardNanos = context.scheduler.getNanos();
+        livenessTimer = scheduleIdleCheck();
+    }
+
+    void onMessage(WorkerMessage message, P payload) {
+        long nowNanos = context.scheduler.getNanos();
+        long offsetNanos = message.getClockNanos() - nowNanos;
+        long decayedNanos = clockOffsetNanos - (nowNanos - heardNanos) / DRIFT_DIVISOR;
+        clockOffsetNanos = !heard || offsetNanos - decayedNanos > 0 ? offsetNanos : decayedNanos;
+        heardNanos = nowNanos;
+        heard = true;
+        AttemptListener<P> attempt = switch (message.getBodyCase()) {
+            case STARTED -> attempts.get(message.getStarted().getAttemptId());
+            case PROBE_REPLY -> attempts.get(message.getProbeReply().getProbeId());
+            case REFUSED -> attempts.remove(message.getRefused().getAttemptId());
+            case COMPLETED -> attempts.remove(message.getCompleted().getAttemptId());
+            default -> null;
+        };
+        if (attempt != null) {
+            switch (message.getBodyCase()) {
+                case STARTED -> attempt.onStarted(message.getStarted().getWaitNanos(), nowNanos);
+                case PROBE_REPLY ->
+                    attempt.onProgress(
+                            message.getProbeReply().hasProgress()
+                                    ? message.getProbeReply().getProgress()
+                                    : null);
+                case REFUSED -> attempt.onRefused(message.getRefused(), nowNanos);
+                default -> attempt.onCompleted(message.getCompleted(), payload, nowNanos);
+            }
+        }
+    }
+
+    /** Sends nothing more, and reports the unanswered attempts as lost. */
+    void close() {
+        closed = true;
+        livenessTimer.cancel();
+        List<AttemptListener<P>> lost = List.copyOf(attempts.values());
+        attempts.clear();
+        lost.forEach(attempt -> attempt.onWorkerLost(context.scheduler.getNanos()));
+    }
+
+    /** Returns an id that no attempt or probe on this link has. */
+    long createId() {
+        return nextId++;
+    }
+
+    /** Returns the attempt's id. Both times are on this gateway's clock. */
+    long sendDispatch(
+            Dispatch.Builder dispatch, P inputs, long lastStartNanos, long stopNanos, AttemptListener<P> listener) {
+        long id = createId();
+        attempts.put(id, listener);
+        dispatch.setAttemptId(id)
+                .setDeadlineNanos(lastStartNanos + clockOffsetNanos)
+                .setStopNanos(stopNanos + clockOffsetNanos);
+        channel.send(GatewayMessage.newBuilder().setDispatch(dispatch).build(), inputs);
+        return id;
+    }
+
+    void sendCancel(long attemptId) {
+        sendMessage(GatewayMessage.newBuilder().setCancel(Cancel.newBuilder().setAttemptId(attemptId)));
+    }
+
+    /** Sends a probe through the model process of {@code replica}. {@code attemptId} is 0 if it asks about none. */
+    void sendProbe(Replica replica, long probeId, long attemptId) {
+        sendMessage(GatewayMessage.newBuilder()
+                .setProbe(Probe.newBuilder()
+                        .setProbeId(probeId)
+                        .setAttemptId(attemptId)
+                        .setModel(replica.model.name)
+                        .setDigest(replica.digest)));
+    }
+
+    void sendMessage(GatewayMessage.Builder message) {
+        if (!closed) {
+            channel.send(message.build());
+        }
+    }
+
+    boolean isSilentSince(long sinceNanos) {
+        return heardNanos - sinceNanos <= 0;
+    }
+
+    private Scheduler.Timer scheduleIdleCheck() {
+        long sinceNanos = context.scheduler.getNanos();
+        long intervalNanos = Math.max(
+                2 * THRESHOLDS.silenceTimeoutNanos(), workerCount.getAsInt() * THRESHOLDS.idleProbeNanosPerWorker());
+        return context.scheduler.schedule(intervalNanos / 2 + context.random.nextLong(intervalNanos), () -> {
+            if (isSilentSince(sinceNanos)) {
+                startLivenessCheck();
+            } else {
+                livenessTimer = scheduleIdleCheck();
+            }
+        });
+    }
+
+    /** Closes the link unless the worker answers a probe. Also refreshes the clock offset of an idle link. */
+    void startLivenessCheck() {
+        if (awaitingLiveness || closed) {
+            return;
+        }
+        awaitingLiveness = true;
+        long sinceNanos = context.scheduler.getNanos();
+        sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createId())));
+        livenessTimer.cancel();
+        livenessTimer = context.detectorClock.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
+            awaitingLiveness = false;
+            if (isSilentSince(sinceNanos - 1)) {
+                onDead.run();
+                channel.close();
+            } else {
+                livenessTimer = scheduleIdleCheck();
+            }
+        });
+    }
+}

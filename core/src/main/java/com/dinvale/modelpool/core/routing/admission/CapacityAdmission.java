@@ -1,0 +1,214 @@
+package com.dinvale.modelpool.core.routing.admission;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.Durations;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
+import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
+import com.dinvale.modelpool.core.routing.selection.Target;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one model's capacity can finish a request in time.
+ *
+ * <p>A burst may queue for most of its deadline. Once every replica has been backed up for a whole interval, the
+ * overload is sustained, and a request is admitted only into a shallow queue, until an interval passes with no refusal.
+ * A backlog that is shrinking, or that waits for loads, is not sustained: journal/placement-long-tail.md.
+ */
+public final class CapacityAdmission {
+    private final ModelContext model;
+    private final ReplicaSelector replicas;
+    private final LoadTracker loads;
+    private final Occupancy occupancy;
+    private final Refusals refusals;
+    private boolean backedUp;
+    private long backedUpSinceNanos;
+
+    /** The number of waiting calls at {@link #backedUpSinceNanos}. */
+    private int initialWaitingCount;
+
+    private boolean overloaded;
+    private long lastRefusalNanos;
+    private long lastArrivalNanos;
+    private long measuredNanos;
+    private long congestedNanos;
+
+    public CapacityAdmission(
+            ModelContext model, ReplicaSelector replicas, LoadTracker loads, Occupancy occupancy, Refusals refusals) {
+        this.model = model;
+        this.replicas = replicas;
+        this.loads = loads;
+        this.occupancy = occupancy;
+        this.refusals = refusals;
+        measuredNanos = model.gateway.scheduler.getNanos() - SECOND;
+        congestedNanos = measuredNanos;
+    }
+
+    /** Returns the refusal of a request, or null to admit it. {@code target} is null if it would have to wait. */
+    public @Nullable Failure checkCapacity(
+            ReplicaCriteria criteria, @Nullable Target target, long remainingNanos, long nowNanos) {
+        String excess = occupancy.describeExcess(model.isCritical());
+        if (excess != null) {
+            return refuse(excess);
+        }
+        if (!replicas.hasReplica(criteria.digest)) {
+            return checkLoad(criteria.digest, remainingNanos, nowNanos);
+        }
+        long executionNanos = model.getExecutionNanos();
+        if (remainingNanos <= 0 || (executionNanos > remainingNanos && !claimMeasurement(nowNanos))) {
+            return refuse("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
+                    + formatMillis(remainingNanos));
+        }
+        if (criteria.isExclusiveOnly()) {
+            // Without a token, a request must not build up a queue in front of those that have one.
+            return target != null && target.queuePosition() <= 1 ? null : refusals.createQuotaRefusal(executionNanos);
+        }
+        boolean shallow = replicas.isShallow(target);
+        long waitNanos = target != null ? target.waitNanos() : estimateGatewayWaitNanos(nowNanos);
+        congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
+        updateOverload(shallow, nowNanos);
+        boolean idle = target != null && target.queuePosition() == 0;
+        if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
+                || (overloaded && !shallow)) {
+            lastRefusalNanos = nowNanos;
+            return refuse("has " + replicas.getRoutableCount() + " ready replicas, all busy; the expected wait is "
+                    + formatMillis(waitNanos));
+        }
+        return null;
+    }
+
+    /** Whether a request since {@code sinceNanos} has had to expect a wait of more than one execution. */
+    public boolean isCongestedSince(long sinceNanos) {
+        return congestedNanos - sinceNanos > 0;
+    }
+
+    /** Whether a replica of {@code digest} exists, or one can be expected within {@code remainingNanos}. */
+    public boolean canServeInTime(String digest, long remainingNanos, long nowNanos) {
+        return replicas.hasReplica(digest) || checkLoad(digest, remainingNanos, nowNanos) == null;
+    }
+
+    public void recordMeasurement(long nowNanos) {
+        measuredNanos = nowNanos;
+    }
+
+    /** Lets one request per second through an execution time that forbids all of them, so that it is measured again. */
+    public boolean claimMeasurement(long nowNanos) {
+        if (nowNanos - measuredNanos < SECOND || model.getInFlightCount() > 0) {
+            return false;
+        }
+        measuredNanos = nowNanos;
+        // At one sample per second, a moving average that a stall has inflated would refuse requests for a minute.
+        model.serviceTime.restartMean();
+        model.preemptedTime.restartMean();
+        return true;
+    }
+
+    /** Returns how long a call that joins the waiting ones will wait, by Little's law, with the loads that fit the deadline. */
+    private long estimateGatewayWaitNanos(long nowNanos) {
+        int gatewayCount = model.gateway.getGatewayCount();
+        int inFlightCount = model.getInFlightCount();
+        boolean expectsCapacity = expectsCapacity(nowNanos);
+        int slotCount = Math.max(1, replicas.getRoutableSlotCount() + (expectsCapacity ? loads.getLoadingCount() : 0));
+        long callCount = model.getWaitingCount() + 1L;
+        long responseNanos = Math.max(model.responseTime.getMeanNanos(), model.getExecutionNanos());
+        long waitNanos = callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / gatewayCount));
+        long drainNanos = (callCount + Math.max(0, inFlightCount - slotCount)) * model.getExecutionNanos() / slotCount;
+        if (!expectsCapacity) {
+            // When a surge begins, the response time does not include the queues yet, but the slots set a limit.
+            return Math.max(waitNanos, drainNanos);
+        }
+        // The response time includes the queues of the few ready replicas, which the loaded ones will not have.
+        long loadNanos = loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0;
+        return Math.min(waitNanos, Math.max(loadNanos, drainNanos * gatewayCount));
+    }
+
+    /** Whether loads that fit the model's deadline are adding at least a quarter to its replicas, or have just done so. */
+    private boolean expectsCapacity(long nowNanos) {
+        return !model.isCritical()
+                && loads.isAddingCapacity(
+                        replicas.getRoutableCount() / 4, model.getPolicy().getDeadlineNanos(), nowNanos);
+    }
+
+    private void updateOverload(boolean shallow, long nowNanos) {
+        long intervalNanos = Math.max(
+                Math.max(THRESHOLDS.minOverloadNanos(), model.getPolicy().getDeadlineNanos() / 4),
+                4 * model.getExecutionNanos());
+        if (overloaded && nowNanos - lastRefusalNanos > intervalNanos) {
+            overloaded = false;
+            backedUp = false;
+        }
+        // After a gap in the arrivals, nothing is known about the time between them.
+        boolean gap = nowNanos - lastArrivalNanos > intervalNanos;
+        lastArrivalNanos = nowNanos;
+        if (shallow) {
+            backedUp = false;
+        } else if (expectsCapacity(nowNanos)) {
+            startInterval(nowNanos);
+            overloaded = false;
+        } else if (!backedUp || gap) {
+            startInterval(nowNanos);
+        } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
+            if (model.getWaitingCount() < initialWaitingCount - initialWaitingCount / 8) {
+                startInterval(nowNanos);
+            } else {
+                overloaded = true;
+                lastRefusalNanos = nowNanos;
+            }
+        }
+    }
+
+    private void startInterval(long nowNanos) {
+        backedUp = true;
+        backedUpSinceNanos = nowNanos;
+        initialWaitingCount = model.getWaitingCount();
+    }
+
+    private @Nullable Failure checkLoad(String digest, long remainingNanos, long nowNanos) {
+        ModelPolicy policy = model.getPolicy();
+        String activeDigest = policy.getActiveDigest();
+        if (activeDigest.isEmpty()) {
+            return refuse("has no approved digest");
+        }
+        if (!digest.isEmpty() && !digest.equals(activeDigest)) {
+            return refuse("has no replica of " + digest + "; only the active digest " + activeDigest + " is loaded");
+        }
+        if (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0) {
+            return refuse("has max_replicas 0");
+        }
+        if (model.isCritical() && !loads.isLoading()) {
+            return refuse("has no ready replica");
+        }
+        long loadNanos = loads.estimateRemainingNanos(nowNanos);
+        String block = loads.describeBlock(nowNanos);
+        if (block != null) {
+            return refuseUntilLoaded(block, Math.max(SECOND, loadNanos));
+        }
+        if (model.isCritical()) {
+            return refuseUntilLoaded("a critical request never waits for a load", loadNanos);
+        }
+        return loadNanos + model.getExecutionNanos() > remainingNanos
+                ? refuseUntilLoaded(
+                        "a load takes at least " + formatMillis(loadNanos) + " more, and the deadline leaves "
+                                + formatMillis(remainingNanos),
+                        loadNanos)
+                : null;
+    }
+
+    private Failure refuseUntilLoaded(String cause, long retryAfterNanos) {
+        return refusals.createOverload(Reason.MODEL_LOADING, "has no ready replica; " + cause, retryAfterNanos);
+    }
+
+    private Failure refuse(String detail) {
+        return refusals.createOverload(Reason.NO_CAPACITY, detail, model.getExecutionNanos());
+    }
+
+    private static String formatMillis(long nanos) {
+        return Durations.formatNanos(Math.max(0, nanos) / MILLISECOND * MILLISECOND);
+    }
+}

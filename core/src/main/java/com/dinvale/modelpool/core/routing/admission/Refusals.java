@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.core.routing.admission;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.math.BigDecimal;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** Builds the overload and fallback replies of one model. */
+public final class Refusals {
+    private static final long FAILOVER_PUSHBACK_NANOS = 100 * MILLISECOND;
+
+    private final ModelContext model;
+    private final BooleanSupplier impaired;
+    private double formattedQuotaRate = -1;
+    private String quotaMessage = "";
+
+    /** {@code impaired} says whether another gateway may serve better than this one. */
+    public Refusals(ModelContext model, BooleanSupplier impaired) {
+        this.model = model;
+        this.impaired = impaired;
+    }
+
+    /** Creates a refusal on which clients try another gateway. */
+    public static Failure createFailover(Reason reason, String message, String fallback, RandomGenerator random) {
+        return new Failure(
+                reason,
+                reason + ": " + message + "; try another",
+                fallback,
+                drawPushbackMillis(FAILOVER_PUSHBACK_NANOS, random));
+    }
+
+    /** Keeps its message, because a flood is refused through it. */
+    public Failure createQuotaRefusal(long retryAfterNanos) {
+        if (formattedQuotaRate != model.getPolicy().getQuotaRate()) {
+            formattedQuotaRate = model.getPolicy().getQuotaRate();
+            String rate =
+                    BigDecimal.valueOf(formattedQuotaRate).stripTrailingZeros().toPlainString();
+            quotaMessage = formatMessage(Reason.QUOTA_EXCEEDED, "is over its quota of " + rate + " requests/s");
+        }
+        return createRefusal(Reason.QUOTA_EXCEEDED, quotaMessage, retryAfterNanos);
+    }
+
+    public Failure createFallback(Reason reason, String detail) {
+        return new Failure(
+                reason, formatMessage(reason, detail), model.getPolicy().getFallback(), 0);
+    }
+
+    public Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
+        return createRefusal(reason, formatMessage(reason, detail), retryAfterNanos);
+    }
+
+    /** A critical request cannot wait for this gateway to recover, so it is refused in a way that clients fail over on. */
+    private Failure createRefusal(Reason reason, String message, long retryAfterNanos) {
+        String fallback = model.getPolicy().getFallback();
+        if (model.isCritical() && impaired.getAsBoolean()) {
+            String cause = "model '" + model.name + "' cannot be served by gateway '" + model.gateway.gatewayId
+                    + "', which is cut off or recovering";
+            return createFailover(Reason.POLICY_STALE, cause, fallback, model.gateway.random);
+        }
+        return new Failure(reason, message, fallback, drawPushbackMillis(retryAfterNanos, model.gateway.random));
+    }
+
+    private String formatMessage(Reason reason, String detail) {
+        return reason + ": model '" + model.name + "' " + detail;
+    }
+
+    /** Returns between one and two times {@code retryAfterNanos}, so that refused callers do not return together. */
+    private static int drawPushbackMillis(long retryAfterNanos, RandomGenerator random) {
+        int millis = Math.clamp(Math.ceilDiv(retryAfterNanos, MILLISECOND), 20, 3_600_000);
+        return millis + random.nextInt(millis);
+    }
+}

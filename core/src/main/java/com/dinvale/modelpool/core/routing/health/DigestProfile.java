@@ -1,0 +1,46 @@
+package com.dinvale.modelpool.core.routing.health;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.core.routing.state.DurationEstimator;
+
+/** What is normal for the replicas of one digest, which are each other's peers. */
+public final class DigestProfile {
+    /** The share of a slow replica's executions that is assumed to be late. */
+    private static final double SLOW_LATE_RATE = 0.75;
+
+    private static final int LATE_RATE_WINDOW = 256;
+
+    public final DurationEstimator serviceTime = new DurationEstimator();
+    private final DurationEstimator cpuTime = new DurationEstimator();
+    private double lateRate;
+
+    public void recordExecution(long serviceNanos, long cpuNanos) {
+        serviceTime.addSample(serviceNanos);
+        cpuTime.addSample(cpuNanos);
+    }
+
+    /** Returns the service time in which the peers give a request {@code cpuNanos}; a model may use several threads. */
+    public long convertToServiceNanos(long cpuNanos) {
+        long meanCpuNanos = cpuTime.getMeanNanos();
+        return meanCpuNanos == 0
+                ? cpuNanos
+                : (long) ((double) cpuNanos * (double) serviceTime.getMeanNanos() / (double) meanCpuNanos);
+    }
+
+    /** Returns the service time beyond which an execution is late. */
+    public long getLateNanos() {
+        return (long) (THRESHOLDS.lateFactor() * (double) serviceTime.getMeanNanos()) + MILLISECOND;
+    }
+
+    /**
+     * Counts an execution, and returns the logarithm of how much likelier its lateness is on a slow replica than on the
+     * peers. Where request sizes vary, many executions are late, so each proves little; one alone never suffices.
+     */
+    double weighExecution(boolean late) {
+        double peerRate = Math.clamp(lateRate, 0.01, 0.5);
+        lateRate += ((late ? 1 : 0) - lateRate) / LATE_RATE_WINDOW;
+        return Math.log(late ? SLOW_LATE_RATE / peerRate : (1 - SLOW_LATE_RATE) / (1 - peerRate));
+    }
+}

@@ -1,0 +1,139 @@
+package com.dinvale.modelpool.core.routing.selection;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues an attempt where the backlog of all gateways is least, for models that run on shared slots.
+ *
+ * <p>Every reply reports the worker's backlog, so a gateway knows most about the replicas that answered it last. It
+ * prefers those that reported an idle slot, then those with room in a shallow queue, and samples the others. Each
+ * gateway thus refills the slots that it has just vacated, and the gateways divide the pool without communicating.
+ */
+final class BacklogStrategy implements DispatchStrategy {
+    private static final double MAX_FOREIGN_SHARE = 0.7;
+
+    private final ModelContext model;
+    private final IndexedSet<Replica> replicas = new IndexedSet<>();
+    private final IndexedSet<Replica> reservedReplicas = new IndexedSet<>();
+    private final Map<Replica, ForeignBacklog> backlogs = new HashMap<>();
+    private final SequencedSet<Replica> idleReplicas = new LinkedHashSet<>();
+    private final SequencedSet<Replica> shallowReplicas = new LinkedHashSet<>();
+
+    BacklogStrategy(ModelContext model) {
+        this.model = model;
+    }
+
+    @Override
+    public void addReplica(Replica replica) {
+        replicas.add(replica);
+        idleReplicas.add(replica);
+        if (replica.slots.reserved()) {
+            reservedReplicas.add(replica);
+        }
+    }
+
+    @Override
+    public void removeReplica(Replica replica) {
+        replicas.remove(replica);
+        reservedReplicas.remove(replica);
+        backlogs.remove(replica);
+        idleReplicas.remove(replica);
+        shallowReplicas.remove(replica);
+    }
+
+    @Override
+    public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
+        if (criteria.getExecutionCount() > 1) {
+            // A second execution has less time left, so it goes where the model's share is guaranteed.
+            Target reserved = sampleReplicas(reservedReplicas, criteria, nowNanos, model.gateway.random);
+            if (reserved != null && !reserved.replica().health.isSuspect() && reserved.isShallow(replicas.size())) {
+                return reserved;
+            }
+        }
+        Target best = selectFirst(idleReplicas.reversed(), criteria, nowNanos);
+        if (best != null && best.isIdle()) {
+            return best;
+        }
+        best = Target.selectBetter(selectFirst(shallowReplicas.reversed(), criteria, nowNanos), best);
+        return Target.selectBetter(sampleReplicas(replicas, criteria, nowNanos, model.gateway.random), best);
+    }
+
+    private @Nullable Target selectFirst(SequencedSet<Replica> candidates, ReplicaCriteria criteria, long nowNanos) {
+        Target best = null;
+        int count = 0;
+        for (Replica replica : candidates) {
+            if (criteria.acceptsReplica(replica, nowNanos)) {
+                best = Target.selectBetter(evaluateReplica(replica, criteria, nowNanos), best);
+            }
+            if (++count == THRESHOLDS.sampleCount() || (best != null && best.isIdle())) {
+                break;
+            }
+        }
+        return best;
+    }
+
+    @Override
+    public Target evaluateReplica(Replica replica, ReplicaCriteria criteria, long nowNanos) {
+        return createTarget(replica, nowNanos);
+    }
+
+    private Target createTarget(Replica replica, long nowNanos) {
+        int slotCount = replica.getSlotCount();
+        int position =
+                Math.max(0, replica.getInFlightCount() + estimateForeignCount(replica, nowNanos) + 1 - slotCount);
+        long waitNanos = position * model.getExecutionNanos() / slotCount + replica.getPenaltyNanos();
+        // Requests within another model's reserve keep going first, which a backlog does not show.
+        if (!replica.slots.reserved() && replica.getForeignShare() > MAX_FOREIGN_SHARE) {
+            waitNanos += model.getToleranceNanos();
+        }
+        return new Target(replica, DispatchMode.QUEUE, position, waitNanos, 0, 0);
+    }
+
+    private int estimateForeignCount(Replica replica, long nowNanos) {
+        ForeignBacklog backlog = backlogs.get(replica);
+        if (backlog == null) {
+            return 0;
+        }
+        long endedCount = (nowNanos - backlog.nanos) * replica.getSlotCount() / Math.max(1, model.getExecutionNanos());
+        // A queue drains at the slots' rate, but the slots themselves tend to stay taken.
+        long lastingCount = Math.min(backlog.count, replica.getSlotCount() + 1)
+                - endedCount / (2L * THRESHOLDS.backlogLifetimeServices());
+        return (int) Math.max(0, Math.max(backlog.count - endedCount, lastingCount));
+    }
+
+    @Override
+    public void onAttemptPlaced(Target target, long startNanos, long nowNanos) {
+        onAttemptEnded(target, SlotReport.NONE, nowNanos);
+    }
+
+    @Override
+    public void onAttemptEnded(Target ended, SlotReport report, long nowNanos) {
+        Replica replica = ended.replica();
+        if (!replicas.contains(replica)) {
+            return;
+        }
+        if (report.backlog() >= 0) {
+            backlogs.put(
+                    replica, new ForeignBacklog(Math.max(0, report.backlog() - replica.getInFlightCount()), nowNanos));
+        }
+        Target target = createTarget(replica, nowNanos);
+        idleReplicas.remove(replica);
+        shallowReplicas.remove(replica);
+        if (target.isIdle()) {
+            idleReplicas.add(replica);
+        } else if (target.isShallow(replicas.size())) {
+            shallowReplicas.add(replica);
+        }
+    }
+
+    /** @param count the part of a reported backlog that is not this gateway's attempts for this replica */
+    private record ForeignBacklog(int count, long nanos) {}
+}

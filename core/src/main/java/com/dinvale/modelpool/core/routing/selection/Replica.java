@@ -1,0 +1,78 @@
+package com.dinvale.modelpool.core.routing.selection;
+
+import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+
+/** A ready replica, and this gateway's attempts on it. */
+public final class Replica {
+    /**
+     * The slots that a worker gives a replica.
+     *
+     * @param reserved whether the replica is guaranteed a share of the shared slots
+     */
+    public record Slots(int exclusiveCount, int sharedCount, boolean reserved) {}
+
+    public final ModelContext model;
+    public final String workerId;
+    public final String digest;
+    public final Slots slots;
+    public final ReplicaHealth health;
+
+    /** By slot index: attempts that the worker has not answered, also those whose call has ended. */
+    private final int[] attemptCounts;
+
+    private int inFlightCount;
+    private long backoffEndNanos;
+    private double foreignShare;
+
+    public Replica(ModelContext model, String workerId, String digest, Slots slots, ReplicaHealth health) {
+        this.model = model;
+        this.workerId = workerId;
+        this.digest = digest;
+        this.slots = slots;
+        this.health = health;
+        attemptCounts = new int[Math.max(1, slots.exclusiveCount + slots.sharedCount)];
+        backoffEndNanos = model.gateway.scheduler.getNanos();
+    }
+
+    public int getSlotCount() {
+        return attemptCounts.length;
+    }
+
+    /** No attempt is sent here before {@code endNanos}. */
+    public void backOffUntil(long endNanos) {
+        backoffEndNanos = endNanos;
+    }
+
+    /** Sets the part of the worker's shared slots, from 0 to 1, that other models have reserved. */
+    public void setForeignShare(double share) {
+        foreignShare = share;
+    }
+
+    double getForeignShare() {
+        return foreignShare;
+    }
+
+    boolean isBackingOff(long nowNanos) {
+        return backoffEndNanos - nowNanos > 0;
+    }
+
+    /** Returns the time that an attempt is expected to lose here, against a peer with the same backlog. */
+    long getPenaltyNanos() {
+        return health.isSlow() ? model.serviceTime.getMeanNanos() : 0;
+    }
+
+    int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    int getAttemptCount(int slotIndex) {
+        return attemptCounts[slotIndex];
+    }
+
+    void addAttemptCount(int slotIndex, int change) {
+        attemptCounts[slotIndex] += change;
+        inFlightCount += change;
+        model.addInFlightCount(change);
+    }
+}

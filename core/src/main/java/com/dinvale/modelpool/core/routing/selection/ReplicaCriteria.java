@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.core.routing.selection;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one request, and its attempts so far, demand of the replica for its next attempt. */
+public final class ReplicaCriteria {
+    /** The requested digest; empty for any. */
+    public final String digest;
+
+    /** Whether the request is one of the canary's share. */
+    final boolean canary;
+
+    private final List<String> usedWorkerIds = new ArrayList<>(0);
+    private boolean exclusiveOnly;
+    private @Nullable Replica failedReplica;
+    private int refusalCount;
+    private int executionCount = 1;
+
+    ReplicaCriteria(String digest, boolean canary) {
+        this.digest = digest;
+        this.canary = canary;
+    }
+
+    /** Keeps every attempt of the request off the shared slots. */
+    public void requireExclusiveSlot() {
+        exclusiveOnly = true;
+    }
+
+    public boolean isExclusiveOnly() {
+        return exclusiveOnly;
+    }
+
+    /** Whether a request for which no replica is found would find none without these criteria either. */
+    public boolean acceptsEveryReplica() {
+        return digest.isEmpty() && !exclusiveOnly && usedWorkerIds.isEmpty() && failedReplica == null;
+    }
+
+    /** Returns the number of attempts that workers may have executed or are about to; refused ones do not count. */
+    public int getExecutionCount() {
+        return executionCount;
+    }
+
+    public void recordRepeat() {
+        executionCount++;
+    }
+
+    public void recordRefusal() {
+        refusalCount++;
+    }
+
+    public void recordFailure(Replica replica) {
+        failedReplica = replica;
+    }
+
+    int getRefusalCount() {
+        return refusalCount;
+    }
+
+    List<String> getUsedWorkerIds() {
+        return usedWorkerIds;
+    }
+
+    void forgetFailure() {
+        failedReplica = null;
+    }
+
+    boolean acceptsReplica(Replica replica, long nowNanos) {
+        return !replica.isBackingOff(nowNanos)
+                && replica != failedReplica
+                && (digest.isEmpty() || digest.equals(replica.digest))
+                && (!exclusiveOnly || replica.slots.exclusiveCount() > 0)
+                && !usedWorkerIds.contains(replica.workerId);
+    }
+}

@@ -1,0 +1,87 @@
+package com.dinvale.modelpool.core.routing.state;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import java.util.function.IntSupplier;
+
+/** One model's policy and measurements at one gateway, and the timeouts that follow from them. */
+public final class ModelContext {
+    public final RoutingContext gateway;
+    public final String name;
+
+    /** The time for which an attempt holds a slot. */
+    public final DurationEstimator serviceTime = new DurationEstimator();
+
+    /** The time for which a started attempt is preempted. */
+    public final DurationEstimator preemptedTime = new DurationEstimator();
+
+    /** From a dispatch to its result. */
+    public final DurationEstimator responseTime = new DurationEstimator();
+
+    private final IntSupplier waitingCount;
+    private ModelPolicy policy;
+    private int inFlightCount;
+
+    public ModelContext(RoutingContext gateway, ModelPolicy policy, IntSupplier waitingCount) {
+        this.gateway = gateway;
+        this.policy = policy;
+        this.waitingCount = waitingCount;
+        name = policy.getName();
+    }
+
+    public ModelPolicy getPolicy() {
+        return policy;
+    }
+
+    public void setPolicy(ModelPolicy next) {
+        policy = next;
+    }
+
+    public boolean isCritical() {
+        return policy.getPriority() == Priority.CRITICAL;
+    }
+
+    public boolean isApproved(String digest) {
+        return gateway.getPolicy().findApproval(name, digest) != null;
+    }
+
+    /** Returns the number of admitted requests that wait at the gateway. */
+    public int getWaitingCount() {
+        return waitingCount.getAsInt();
+    }
+
+    /** Returns the number of attempts that workers have not answered, also those whose request has ended. */
+    public int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    public void addInFlightCount(int change) {
+        inFlightCount += change;
+    }
+
+    /** Returns the mean time from an attempt's start to its end, preemption included; 0 if it is unknown. */
+    public long getExecutionNanos() {
+        return serviceTime.getMeanNanos() + preemptedTime.getMeanNanos();
+    }
+
+    /** Returns how long a start notice or the reply to a probe may take. */
+    public long getReplyTimeoutNanos() {
+        long timeoutNanos = gateway.getReplyTimeoutNanos();
+        long limitNanos =
+                gateway.roundTrip.getMeanNanos() + policy.getDeadlineNanos() / THRESHOLDS.criticalReplyDivisor();
+        return isCritical() ? Math.min(timeoutNanos, limitNanos + MILLISECOND) : timeoutNanos + getDetectionNanos();
+    }
+
+    /** Returns how much time an attempt may lose to its replica before it is hedged. */
+    public long getToleranceNanos() {
+        return isCritical() ? 0 : policy.getDeadlineNanos() / THRESHOLDS.toleranceDivisor();
+    }
+
+    /** Returns the part of the tolerance that is added to each timeout, which saves probes. */
+    public long getDetectionNanos() {
+        return Math.min(getToleranceNanos() / THRESHOLDS.toleranceDivisor(), THRESHOLDS.maxDetectionNanos());
+    }
+}

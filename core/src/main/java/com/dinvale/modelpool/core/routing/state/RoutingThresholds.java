@@ -1,0 +1,102 @@
+package com.dinvale.modelpool.core.routing.state;
+
+/**
+ * Every tuned value of routing. journal/routing-heuristics.md has the gain and the test of each rule that uses one.
+ *
+ * @param clockPeriodNanos the period of the pause-aware clock; the shortest timeout spans about two
+ * @param transferNanosPerByte the time allowed for sending inputs, so that a large request does not look lost
+ * @param lateFactor an execution is late beyond this multiple of the mean service time
+ * @param criticalReplyDivisor a critical model's reply timeout is at most its deadline over this, to leave time for a hedge
+ * @param toleranceDivisor other models hedge after losing their deadline over this; shorter delays are not worth the load
+ * @param maxDetectionNanos the most that those models add to a timeout, so that a dead worker is still noticed
+ * @param probeIntervalNanos between probes of a replica that has failed one
+ * @param silenceTimeoutNanos a link without a reply for this long is closed; dialing again beats TCP's backoff
+ * @param idleProbeNanosPerWorker an idle link's probe interval per worker, which bounds a gateway's probe rate
+ * @param maxConsecutiveFailures failures that eject a replica, which would otherwise attract traffic by failing fast
+ * @param slowOdds a replica is slow when its late executions are this much likelier on a slow replica than on its peers
+ * @param firstAvoidanceNanos a slow replica is used last for this long, and twice as long after each failed trial
+ * @param maxAvoidanceNanos the limit of that time, and so of the delay until a recovered replica is used again
+ * @param maxExecutions attempts of one request that workers may have executed; refused ones do not count
+ * @param maxModelFailures how many of those may fail in the model, which bounds the replicas that one input crashes
+ * @param quarantineNanos an input that has crashed that many replicas is not run again for this long
+ * @param retryRatio retries and hedges per admitted request; a quarter of the replicas may fail at once
+ * @param minRetryBurst retries that a model may always have saved up
+ * @param minRetryRate retries per second that a model gets without any traffic
+ * @param maxActiveCalls admitted requests of a gateway, beyond which only models that hold few are admitted
+ * @param maxInputBytes the same for their inputs
+ * @param maxWaitShare the part of a request's slack that its expected wait may take; the rest covers estimation errors
+ * @param minOverloadNanos the shortest backlog that counts as a sustained overload instead of a burst
+ * @param sampleCount replicas or slots that a selection compares, which makes its cost independent of the pool's size
+ * @param minPoolCount the fewest queue positions of a model, or replicas of a subset, that chance alone rarely fills
+ * @param gatewaysPerWorker gateways that use a worker under even load; more would all route on stale backlogs
+ * @param backlogLifetimeServices service times for which another gateway is assumed to keep refilling a slot
+ * @param pollNanos between dispatches of waiting requests that no reply has triggered
+ * @param reportIntervalNanos between demand reports, which bounds the leader's reaction time
+ * @param relayDelayNanos before a policy is relayed to a worker; the leader's own push arrives sooner
+ */
+public record RoutingThresholds(
+        long clockPeriodNanos,
+        long transferNanosPerByte,
+        double lateFactor,
+        int criticalReplyDivisor,
+        int toleranceDivisor,
+        long maxDetectionNanos,
+        long probeIntervalNanos,
+        long silenceTimeoutNanos,
+        long idleProbeNanosPerWorker,
+        int maxConsecutiveFailures,
+        double slowOdds,
+        long firstAvoidanceNanos,
+        long maxAvoidanceNanos,
+        int maxExecutions,
+        int maxModelFailures,
+        long quarantineNanos,
+        double retryRatio,
+        int minRetryBurst,
+        int minRetryRate,
+        int maxActiveCalls,
+        long maxInputBytes,
+        double maxWaitShare,
+        long minOverloadNanos,
+        int sampleCount,
+        int minPoolCount,
+        int gatewaysPerWorker,
+        int backlogLifetimeServices,
+        long pollNanos,
+        long reportIntervalNanos,
+        long relayDelayNanos) {
+    public static final long MILLISECOND = 1_000_000;
+    public static final long SECOND = 1_000_000_000;
+
+    public static final RoutingThresholds THRESHOLDS = new RoutingThresholds(
+            /* clockPeriodNanos= */ MILLISECOND,
+            /* transferNanosPerByte= */ 20,
+            /* lateFactor= */ 1.25,
+            /* criticalReplyDivisor= */ 8,
+            /* toleranceDivisor= */ 3,
+            /* maxDetectionNanos= */ 250 * MILLISECOND,
+            /* probeIntervalNanos= */ 500 * MILLISECOND,
+            /* silenceTimeoutNanos= */ 2 * SECOND,
+            /* idleProbeNanosPerWorker= */ 10 * MILLISECOND,
+            /* maxConsecutiveFailures= */ 3,
+            /* slowOdds= */ 1000,
+            /* firstAvoidanceNanos= */ 2 * SECOND,
+            /* maxAvoidanceNanos= */ 32 * SECOND,
+            /* maxExecutions= */ 6,
+            /* maxModelFailures= */ 2,
+            /* quarantineNanos= */ 60 * SECOND,
+            /* retryRatio= */ 0.5,
+            /* minRetryBurst= */ 32,
+            /* minRetryRate= */ 10,
+            /* maxActiveCalls= */ 65_536,
+            /* maxInputBytes= */ 256L << 20,
+            /* maxWaitShare= */ 0.75,
+            /* minOverloadNanos= */ 250 * MILLISECOND,
+            /* sampleCount= */ 8,
+            /* minPoolCount= */ 32,
+            /* gatewaysPerWorker= */ 4,
+            /* backlogLifetimeServices= */ 8,
+            /* pollNanos= */ 5 * MILLISECOND,
+            /* reportIntervalNanos= */ 50 * MILLISECOND,
+            /* relayDelayNanos= */ 500 * MILLISECOND);
+}
