@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Runs a scenario in the dense tier, and prints its key figures and a compact timeline.
+"""Runs a scenario in the dense tier, and prints a compact timeline and then its key figures, in about 2,000 characters.
 
 Usage: benchmarks/dense/run.py SCENARIO [BENCH_OPTION ...]
+
+Takes every option of `modelpool bench`, such as --scale 0.25, --tls, --protocol proxy, or --installation DIR for the
+nodes of another release. Exits with 0 whenever the run has produced a report; the last line has its verdict.
 """
 
 import json
@@ -12,37 +15,52 @@ from pathlib import Path
 from typing import Any
 
 MODELPOOL = Path(__file__).resolve().parents[2] / "bin" / "modelpool"
+MAX_SERIES_LENGTH = 100
+SUMMARY_PREFIXES = ("start-up ", "prefetch ", "proxies ", "cpu ", "ERROR ")
 
 
 def format_series(values: list[float | str], divisor: float = 1) -> str:
-    """A report writes an infinite percentile as a string."""
-    return " ".join("inf" if isinstance(value, str) else str(round(value / divisor)) for value in values)
+    """Gives the maximum of each few seconds of a long run. A report writes an infinite percentile as a string."""
+    step = -(-len(values) // MAX_SERIES_LENGTH)
+    maxima = (max(map(float, values[start : start + step])) for start in range(0, len(values), step))
+    return " ".join(f"{value / divisor:.0f}" for value in maxima)
 
 
 def format_nonzero(values: list[float]) -> str:
-    return " ".join(f"{second}:{round(value)}" for second, value in enumerate(values) if round(value))
+    entries = [f"{second}:{round(value)}" for second, value in enumerate(values) if round(value)]
+    return " ".join(entries[:20]) + (" ..." if len(entries) > 20 else "")
 
 
 def print_timeline(report: dict[str, Any]) -> None:
-    first, second = (group["series"] for group in report["groups"][:2])
     contention = report["cpu"]["contention"]
-    print("p99 ms:", format_series(first["p99_ms"]))
-    print("missed:", format_nonzero([sum(pair) for pair in zip(first["refused"], first["failed"], strict=True)]))
-    print("second model's goodput / 100:", format_series(second["goodput"], 100))
     print("busy cores:", format_series(contention["machine_cores"]))
-    print("stolen cores:", format_nonzero(contention.get("stolen_cores", [])))
+    print("stolen cores:", format_nonzero(contention["stolen_cores"]))
+    for group in report["groups"][:3]:
+        name, series = group["name"], group["series"]
+        if group["priority"] == "bulk":
+            print(f"{name} goodput / 100:", format_series(series["goodput"], 100))
+            continue
+        if group["priority"] == "critical":
+            print(f"{name} p99 ms:", format_series(series["p99_ms"]))
+        missed_counts = [sum(pair) for pair in zip(series["refused"], series["failed"], strict=True)]
+        print(f"{name} missed:", format_nonzero(missed_counts))
 
 
 def main() -> None:
+    if len(sys.argv) < 2:
+        sys.exit(__doc__)
     with tempfile.TemporaryDirectory() as directory:
-        command = [str(MODELPOOL), "bench", *sys.argv[1:], "--compute", "wait", "--size-scale", "1/256"]
-        run = subprocess.run([*command, "--output", directory], stdout=subprocess.PIPE, text=True, check=False)
-        report_file = Path(directory) / "report.json"
-        if not report_file.exists():
-            sys.exit(f"{run.stdout}\nmodelpool bench exited with status {run.returncode} and wrote no report")
-        print_timeline(json.loads(report_file.read_text()))
+        command = [str(MODELPOOL), "bench", *sys.argv[1:]]
+        given_options = {argument.partition("=")[0] for argument in command}
+        defaults = {"--compute": "wait", "--size-scale": "1/256", "--output": directory}
+        command += [f"{option}={value}" for option, value in defaults.items() if option not in given_options]
+        run = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
         lines = run.stdout.splitlines()
-        print(*(line for line in lines if line.startswith(("change ", "start-up ")) or "VIOLATED" in line), sep="\n")
+        page = next((line.removeprefix("Report: ") for line in lines if line.startswith("Report: ")), None)
+        if page is None:
+            sys.exit(f"{run.stdout}\nmodelpool bench exited with status {run.returncode} and wrote no report")
+        print_timeline(json.loads(Path(page).with_name("report.json").read_text()))
+        print(*(line[:200] for line in lines if line.startswith(SUMMARY_PREFIXES) or "VIOLATED" in line), sep="\n")
         print(lines[-1])
 
 

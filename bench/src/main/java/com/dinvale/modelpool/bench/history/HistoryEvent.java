@@ -63,9 +63,16 @@ public sealed interface HistoryEvent {
             long revision,
             String leader,
             boolean settled,
+            long prefetchPendingBytes,
+            long prefetchedBytes,
             List<WorkerStatus> changedWorkers,
             List<String> removedWorkers)
-            implements HistoryEvent {}
+            implements HistoryEvent {
+        /** Whether no load, eviction or prefetch is planned or under way. */
+        public boolean hasNoPendingWork() {
+            return settled && prefetchPendingBytes == 0;
+        }
+    }
 
     record WorkerStatus(String id, boolean live, long revision, List<ReplicaStatus> replicas) {}
 
@@ -95,6 +102,9 @@ public sealed interface HistoryEvent {
 
     /** Means over the role's measured nodes. The role {@code model} holds each worker's model processes together. */
     record RoleResources(int nodeCount, double pssMib, double threadCount, double descriptorCount) {}
+
+    /** The increase of one proxy's counters during the measured time, by the names of their metrics. */
+    record ProxyCounted(Map<String, Long> counts) implements HistoryEvent {}
 
     /** Bytes that the store sent after the warm-up. */
     record StoreRead(long totalBytes, Map<String, Long> bytesByDigest) implements HistoryEvent {}

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
 import com.dinvale.modelpool.bench.load.LoadGenerator;
+import com.dinvale.modelpool.bench.load.LoadTarget;
 import com.dinvale.modelpool.bench.run.BenchSettings;
 import com.dinvale.modelpool.bench.run.FaultInjector;
 import com.dinvale.modelpool.bench.run.LocalRun;
@@ -40,7 +41,6 @@ import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostRun {
     private static final int DEFAULT_WARM_UP_SECONDS = 30;
-    private static final int MAX_SETTLE_SECONDS = 60;
+    private static final int STATUS_POLL_SECONDS = 3;
     private static final int MAX_SAMPLED_HOSTS = 8;
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
     private static final int LINGER_SECONDS = 8;
@@ -242,7 +242,8 @@ public final class HostRun {
         }
         if (hosts.getGenerators().contains(options.name)) {
             clients.prepareClients(admin);
-            generateLoad(context, clients);
+            requiredTasks.add(context.startTask(clients::recordProxyCounters));
+            generateLoad(context, clients, new StatusSampler(context, admin));
         }
         double durationS = header.scenario().durationS();
         RunPhases.printProgressUntil(
@@ -311,9 +312,12 @@ public final class HostRun {
                         "the pinned replicas were not ready when the warm-up began; choose a later --start-at");
             }
             if (options.startWhenReady) {
+                // By then the generators have noticed the pinned replicas, and the leader has their demand.
+                long earliestMicros = clock.readMicros() + 3 * STATUS_POLL_SECONDS * RunClock.SECOND;
                 Polling.pollCondition(
-                        Duration.ofSeconds(MAX_SETTLE_SECONDS),
-                        () -> sampler.getLatest().sample().settled());
+                        hostClock.computeTimeUntilStart(),
+                        () -> clock.readMicros() >= earliestMicros
+                                && sampler.getLatest().sample().hasNoPendingWork());
                 hostClock.bringStartForward();
             }
             clock.sleepUntil(HostClock.START_MICROS);
@@ -323,7 +327,7 @@ public final class HostRun {
                             clusterStartS,
                             pinnedReadyS,
                             warmUpS,
-                            sampler.getLatest().sample().settled()));
+                            sampler.getLatest().sample().hasNoPendingWork()));
         }));
     }
 
@@ -356,12 +360,26 @@ public final class HostRun {
                 .toList());
     }
 
-    private void generateLoad(RunContext context, RunClients clients) throws InterruptedException {
+    private void generateLoad(RunContext context, RunClients clients, StatusSampler sampler)
+            throws InterruptedException {
         LoadGenerator.touchMemory(context.getWorkload());
-        context.getClock().sleepUntil(context.getClock().convertScenarioTime(-warmUpS));
-        try (LoadGenerator load = clients.startLoad(
-                hosts.getGenerators().indexOf(options.name),
-                hosts.getGenerators().size())) {
+        RunClock clock = context.getClock();
+        long warmUpMicros = clock.convertScenarioTime(-warmUpS);
+        while (clock.readMicros() < warmUpMicros
+                && (sampler.fetchStatus().isEmpty() || sampler.countMissingPinned() > 0)) {
+            clock.sleepUntil(Math.min(warmUpMicros, clock.readMicros() + STATUS_POLL_SECONDS * RunClock.SECOND));
+        }
+        LoadTarget target = clients.connectClients();
+        int index = hosts.getGenerators().indexOf(options.name);
+        int count = hosts.getGenerators().size();
+        // Prefetching needs measured service times. This load is not recorded, because the run's clock may still jump.
+        try (HistoryWriter discarded = new HistoryWriter(Path.of("/dev/null"), header);
+                LoadGenerator load = new LoadGenerator(
+                        context.getWorkload(), header.protocol(), target, new RunClock(), discarded, index, count)) {
+            RunPhases.printProgressUntil(
+                    context, () -> "settling " + load.takeProgress(), () -> clock.readMicros() >= warmUpMicros);
+        }
+        try (LoadGenerator load = context.startLoad(target, index, count)) {
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);
             RunPhases.waitForTasks(List.of(load.getFinished()));
         }

@@ -61,6 +61,8 @@ final class PlacementSnapshot {
                         status.sample().revision(),
                         status.sample().leader(),
                         status.sample().settled(),
+                        0,
+                        0,
                         List.of(),
                         List.of()),
                 holders);

@@ -125,6 +125,12 @@ final class ClientService {
         return finished;
     }
 
+    /** Call it once the event loop has stopped, which closes the connections on it. */
+    void close() {
+        verifier.shutdownNow();
+        sender.close();
+    }
+
     private void runTick() {
         try {
             long endMicros =
@@ -149,8 +155,7 @@ final class ClientService {
                 context.history().addBlock(block);
                 block = new AttemptBlock(stream);
                 context.history().addEvent(new HistoryEvent.StreamEnded(stream, requestCount));
-                sender.close();
-                verifier.shutdown();
+
                 finished.complete(null);
             } else {
                 loop.schedule(

@@ -30,6 +30,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     private final List<EventLoopGroup> loops = new ArrayList<>();
     private final List<LiveCounters> counters = new ArrayList<>();
+    private final List<ClientService> services = new ArrayList<>();
     private final CompletableFuture<Void> finished;
 
     record Context(
@@ -50,7 +51,7 @@ public final class LoadGenerator implements AutoCloseable {
             int generatorIndex,
             int generatorCount) {
         Context context = new Context(workload, protocol, target, clock, history, new AnswerKey(workload, history));
-        List<CompletableFuture<Void>> services = new ArrayList<>();
+
         for (Traffic traffic : workload.getScenario().traffic()) {
             int trafficIndex = counters.size();
             counters.add(new LiveCounters(traffic.model()));
@@ -69,17 +70,17 @@ public final class LoadGenerator implements AutoCloseable {
                 loops.add(new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("load-" + trafficIndex, true), EpollIoHandler.newFactory()));
                 services.add(new ClientService(
-                                context,
-                                trafficIndex,
-                                1.0 / generatorCount / threadCount,
-                                stream,
-                                stream * generatorCount + generatorIndex,
-                                loops.getLast().next(),
-                                counters.getLast())
-                        .start());
+                        context,
+                        trafficIndex,
+                        1.0 / generatorCount / threadCount,
+                        stream,
+                        stream * generatorCount + generatorIndex,
+                        loops.getLast().next(),
+                        counters.getLast()));
             }
         }
-        finished = CompletableFuture.allOf(services.toArray(CompletableFuture[]::new));
+        finished = CompletableFuture.allOf(
+                services.stream().map(ClientService::start).toArray(CompletableFuture[]::new));
     }
 
     /** Makes the heap touch its pages now, because a first touch can stall a virtual machine for a long time. */
@@ -120,5 +121,6 @@ public final class LoadGenerator implements AutoCloseable {
     public void close() {
         loops.forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
         loops.forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
+        services.forEach(ClientService::close);
     }
 }

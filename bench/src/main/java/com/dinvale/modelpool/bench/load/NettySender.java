@@ -115,10 +115,12 @@ final class NettySender implements Sender {
     }
 
     @Override
-    public void close() {
-        for (Pool pool : pools) {
-            pool.waitingCalls.clear();
-            pool.retireConnections();
+    public void close() {}
+
+    /** Runs {@code task} after the current one, unless the generator is stopping. */
+    private void runLater(Runnable task) {
+        if (!loop.isShuttingDown()) {
+            loop.execute(task);
         }
     }
 
@@ -156,6 +158,7 @@ final class NettySender implements Sender {
         }
 
         private void dispatchCalls() {
+
             while (!waitingCalls.isEmpty() && !available.isEmpty()) {
                 if (!available.element().hasRoom()) {
                     available.remove().listed = false;
@@ -228,11 +231,11 @@ final class NettySender implements Sender {
             socket.addListener(_ -> {
                 SslHandler handler = socket.channel().pipeline().get(SslHandler.class);
                 Future<?> opened = socket.isSuccess() && handler != null ? handler.handshakeFuture() : socket;
-                opened.addListener(_ -> loop.execute(() -> finishOpening(connection, opened.isSuccess())));
+                opened.addListener(_ -> runLater(() -> finishOpening(connection, opened.isSuccess())));
             });
             socket.channel()
                     .closeFuture()
-                    .addListener(_ -> loop.execute(() -> {
+                    .addListener(_ -> runLater(() -> {
                         connections.remove(connection);
                         connection.handleClose();
                         dispatchCalls();

@@ -13,5 +13,6 @@ interface Sender {
     /** Whether the sender, or a proxy behind it, chooses gateways and fails over by itself. */
     boolean selectsGateways();
 
+    /** Releases what the end of the event loop does not. */
     void close();
 }

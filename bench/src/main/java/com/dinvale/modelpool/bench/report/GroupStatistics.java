@@ -64,13 +64,8 @@ final class GroupStatistics {
         if (!success) {
             (refusal ? refused : failed)[second]++;
         }
-        if (attempt.code == ReplyCode.RESULT) {
-            latencies.addMicros(attempt.endMicros - attempt.scheduledMicros);
-            latenciesBySecond.get(second).addMicros(attempt.endMicros - attempt.scheduledMicros);
-        } else {
-            latencies.addInfinite();
-            latenciesBySecond.get(second).addInfinite();
-        }
+        latencies.addRequest(attempt);
+        latenciesBySecond.get(second).addRequest(attempt);
     }
 
     Report.Group createGroup(List<Integer> readyReplicas) {

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.bench.report;
 
+import com.dinvale.modelpool.bench.history.Attempt;
+import com.dinvale.modelpool.bench.history.ReplyCode;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.PackedHistogram;
 
@@ -12,8 +14,13 @@ final class Latencies {
         histogram.recordValue(Math.max(0, micros) / 10);
     }
 
-    void addInfinite() {
-        infiniteCount++;
+    /** Adds the request that ended with {@code lastAttempt}, from its scheduled send time. */
+    void addRequest(Attempt lastAttempt) {
+        if (lastAttempt.code == ReplyCode.RESULT) {
+            addMicros(lastAttempt.endMicros - lastAttempt.scheduledMicros);
+        } else {
+            infiniteCount++;
+        }
     }
 
     /** Returns 0 if there are no values. */

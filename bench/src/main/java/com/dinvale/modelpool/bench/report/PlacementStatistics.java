@@ -37,6 +37,8 @@ final class PlacementStatistics {
     private final Map<Model, Report.Recovery> openRecoveries = new LinkedHashMap<>();
     private final List<Report.Recovery> recoveries = new ArrayList<>();
     private long previousMicros;
+    private long firstPrefetchMicros = RunClock.NEVER;
+    private Report.Prefetch prefetch = new Report.Prefetch(0, 0, 0);
 
     PlacementStatistics(History history, FaultTimeline faults) {
         this.history = history;
@@ -76,12 +78,32 @@ final class PlacementStatistics {
                 arrivalMicros.put(change, sample.receivedMicros());
             }
         }
-        if (second >= 0) {
+        if (second < 0) {
+            trackPrefetch(sample);
+        } else {
             workload.getModels().stream()
                     .filter(model -> model.group().hasCriticalPriority())
                     .forEach(model -> trackRecovery(model, counts[model.index()], sample.receivedMicros()));
         }
         previousMicros = sample.requestedMicros();
+    }
+
+    private void trackPrefetch(StatusSampled sample) {
+        boolean underWay = sample.prefetchPendingBytes() > 0 || prefetch.pendingBytes() > 0;
+        if (underWay) {
+            firstPrefetchMicros = Math.min(firstPrefetchMicros, sample.requestedMicros());
+        }
+        prefetch = new Report.Prefetch(
+                underWay
+                        ? Reports.roundFigure(
+                                (double) (sample.receivedMicros() - firstPrefetchMicros) / RunClock.SECOND)
+                        : prefetch.durationS(),
+                sample.prefetchedBytes(),
+                sample.prefetchPendingBytes());
+    }
+
+    Report.Prefetch getPrefetch() {
+        return prefetch;
     }
 
     private void trackRecovery(Model model, int readyCount, long atMicros) {

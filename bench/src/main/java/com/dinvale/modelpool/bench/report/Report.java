@@ -23,12 +23,15 @@ public record Report(
         boolean expectationsEnforced,
         List<Goal> expectations,
         List<Group> groups,
+        List<Surge> surges,
+        SlotTime slotTime,
         Generator generator,
         StartUp startUp,
         Cpu cpu,
         Memory memory,
         Placement placement,
         Store store,
+        Map<String, Long> proxyCounts,
         List<Change> changes,
         List<Fault> faults) {
     public record Goal(String model, String measure, double actual, double limit, boolean met) {}
@@ -71,6 +74,34 @@ public record Report(
             List<Double> resultP99Ms,
             List<Integer> readyReplicas) {}
 
+    /**
+     * How the pool met a step that at least doubled a model's or group's rate.
+     *
+     * @param boundRps the goodput that the scenario allows in the second of {@code rampS}, or else in the surge's last second
+     * @param rampS until the end of the first second with 90% of the bound; null if there was none
+     * @param refusedWithinQuota until then, how many fewer requests were admitted than the quota allowed
+     * @param reserveRateShare until then, the lowest goodput of a second over the rate of the reserved slots; null without a reserve
+     * @param criticalP99BeforeMs of the critical models, in the 15 s before the step
+     * @param criticalP99DuringMs of the critical models, in the 15 s after the step
+     */
+    public record Surge(
+            String model,
+            int atS,
+            double boundRps,
+            @Nullable Integer rampS,
+            long refusedWithinQuota,
+            @Nullable Double reserveRateShare,
+            double criticalP99BeforeMs,
+            double criticalP99DuringMs) {}
+
+    /**
+     * The compute time of the results against the slot time of the live workers.
+     *
+     * @param meanShare over the measured time
+     * @param peakShare in the busiest window of 10 s, which begins at {@code peakAtS}
+     */
+    public record SlotTime(double meanShare, double peakShare, int peakAtS) {}
+
     /** The lag is the time from a request's scheduled send to its send. */
     public record Generator(
             long attempts,
@@ -80,7 +111,14 @@ public record Report(
             double lagMaxMs,
             double clockErrorMs) {}
 
-    public record StartUp(double clusterS, double pinnedReadyS, double warmUpS, boolean settled) {}
+    public record StartUp(double clusterS, double pinnedReadyS, double warmUpS, boolean settled, Prefetch prefetch) {}
+
+    /**
+     * Prefetching up to the end of the warm-up.
+     *
+     * @param durationS from the first status sample with a pending prefetch until the sample after the last one
+     */
+    public record Prefetch(double durationS, long fetchedBytes, long pendingBytes) {}
 
     /**
      * CPU use during the measured time.

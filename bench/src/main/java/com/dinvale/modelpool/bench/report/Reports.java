@@ -51,10 +51,15 @@ public final class Reports {
             workload.selectModels(name)
                     .forEach(model -> statisticsByModel.get(model.index()).add(group));
         }
+        FaultTimeline faults = new FaultTimeline(history);
+        SlotTimeStatistics slotStatistics = new SlotTimeStatistics(history, faults);
+        SurgeStatistics surges = new SurgeStatistics(history, slotStatistics);
         Latencies lag = new Latencies();
         int[] attemptsBySecond = new int[history.countSeconds()];
         history.forEachAttempt(attempt -> {
             statisticsByModel.get(attempt.model).forEach(group -> group.addAttempt(attempt));
+            slotStatistics.addAttempt(attempt);
+            surges.addAttempt(attempt);
             int second = history.findSecond(attempt.sentMicros);
             if (second >= 0 && second < attemptsBySecond.length) {
                 attemptsBySecond[second]++;
@@ -63,7 +68,7 @@ public final class Reports {
                 }
             }
         });
-        FaultTimeline faults = new FaultTimeline(history);
+
         PlacementStatistics placement = new PlacementStatistics(history, faults);
         List<Report.Group> groups = statistics.entrySet().stream()
                 .map(entry -> entry.getValue().createGroup(placement.listReadyReplicas(entry.getKey())))
@@ -71,7 +76,8 @@ public final class Reports {
         List<Report.Goal> goals = groups.stream()
                 .flatMap(group -> evaluateGoals(group, header.scenario()).stream())
                 .toList();
-        List<String> errors = listErrors(history);
+        Report.SlotTime slotTime = slotStatistics.createSlotTime();
+        List<String> errors = listErrors(history, slotTime);
         boolean enforced = header.scale() >= 1 && !header.external();
         boolean passed = errors.isEmpty()
                 && verdicts.join().stream().noneMatch(verdict -> verdict.status() == Verdict.Status.VIOLATED)
@@ -87,6 +93,8 @@ public final class Reports {
                 enforced,
                 goals,
                 groups,
+                surges.listSurges(groups),
+                slotTime,
                 new Report.Generator(
                         attemptCount,
                         Arrays.stream(attemptsBySecond).max().orElse(0),
@@ -95,16 +103,21 @@ public final class Reports {
                         lag.computeFiniteMaximumMs(),
                         (double) history.computeClockErrorMicros() / 1000),
                 new Report.StartUp(
-                        started.clusterStartS(), started.pinnedReadyS(), started.warmUpS(), started.settled()),
+                        started.clusterStartS(),
+                        started.pinnedReadyS(),
+                        started.warmUpS(),
+                        started.settled(),
+                        placement.getPrefetch()),
                 ResourceStatistics.computeCpu(history, attemptCount),
                 ResourceStatistics.computeMemory(history),
                 placement.createPlacement(),
                 ResourceStatistics.computeStore(history),
+                ResourceStatistics.sumProxyCounts(history),
                 placement.listChanges(),
                 groupFaults(history, faults));
     }
 
-    private static List<String> listErrors(History history) {
+    private static List<String> listErrors(History history, Report.SlotTime slotTime) {
         List<String> errors = new ArrayList<>(history.selectEvents(RunError.class).stream()
                 .map(error -> "at " + history.convertToSeconds(error.atMicros()) + " s: " + error.message())
                 .toList());
@@ -112,6 +125,12 @@ public final class Reports {
         if (finishedCount != history.getHeader().sourceCount()) {
             errors.add("only " + finishedCount + " of the run's "
                     + history.getHeader().sourceCount() + " histories are present and complete");
+        }
+        if (Math.max(slotTime.meanShare(), slotTime.peakShare()) > 1
+                && !history.getHeader().external()) {
+            errors.add("the results needed more compute time than the live workers had slot time: "
+                    + slotTime.meanShare() + " times that in all, and " + slotTime.peakShare()
+                    + " times in the window from " + slotTime.peakAtS() + " s");
         }
         return errors;
     }

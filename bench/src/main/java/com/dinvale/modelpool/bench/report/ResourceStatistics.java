@@ -3,6 +3,7 @@ package com.dinvale.modelpool.bench.report;
 import com.dinvale.modelpool.bench.history.History;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ArtifactPushed;
 import com.dinvale.modelpool.bench.history.HistoryEvent.CpuSampled;
+import com.dinvale.modelpool.bench.history.HistoryEvent.ProxyCounted;
 import com.dinvale.modelpool.bench.history.HistoryEvent.ResourcesSampled;
 import com.dinvale.modelpool.bench.history.HistoryEvent.RoleResources;
 import com.dinvale.modelpool.bench.history.HistoryEvent.StatusSampled;
@@ -19,7 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The figures on CPU, memory and the store. */
+/** The figures on CPU, memory, the store and the proxies. */
 final class ResourceStatistics {
     private static final long MERGE_WINDOW_MICROS = 10 * RunClock.SECOND;
 
@@ -126,6 +127,13 @@ final class ResourceStatistics {
                 first.pssMib() + weight * (second.pssMib() - first.pssMib()),
                 first.threadCount() + weight * (second.threadCount() - first.threadCount()),
                 first.descriptorCount() + weight * (second.descriptorCount() - first.descriptorCount()));
+    }
+
+    static Map<String, Long> sumProxyCounts(History history) {
+        Map<String, Long> counts = new TreeMap<>();
+        history.selectEvents(ProxyCounted.class)
+                .forEach(proxy -> proxy.counts().forEach((name, count) -> counts.merge(name, count, Long::sum)));
+        return counts;
     }
 
     static Report.Store computeStore(History history) {

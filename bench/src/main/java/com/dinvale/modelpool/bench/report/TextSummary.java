@@ -28,6 +28,7 @@ public final class TextSummary {
         summary.addLine("%s", describeRun(report.run()));
         report.run().notes().forEach(note -> summary.addLine("note: %s", note));
         summary.addGroups(report);
+        summary.addSurges(report);
         summary.addFigures(report);
         summary.addVerdicts(report);
         summary.addLine("%s", formatKeyFigures(report));
@@ -92,6 +93,28 @@ public final class TextSummary {
         text.append('\n');
     }
 
+    private void addSurges(Report report) {
+        for (Report.Surge surge : report.surges().stream().limit(MAX_LISTED).toList()) {
+            addLine(
+                    "surge      %s at %d s: 90%% of %s/s %s; until then %d refused within the quota%s; critical p99 %s ms in its first 15 s, %s before",
+                    surge.model(),
+                    surge.atS(),
+                    formatNumber(surge.boundRps()),
+                    surge.rampS() == null ? "never" : "after " + surge.rampS() + " s",
+                    surge.refusedWithinQuota(),
+                    surge.reserveRateShare() == null
+                            ? ""
+                            : ", at least " + Math.round(100 * surge.reserveRateShare()) + "% of the reserve's rate",
+                    formatNumber(surge.criticalP99DuringMs()),
+                    formatNumber(surge.criticalP99BeforeMs()));
+        }
+        addLine(
+                "slot time  results used %.1f%% of it, and %.1f%% in the 10 s from %d s",
+                100 * report.slotTime().meanShare(),
+                100 * report.slotTime().peakShare(),
+                report.slotTime().peakAtS());
+    }
+
     private void addFigures(Report report) {
         Report.Generator generator = report.generator();
         addLine(
@@ -108,6 +131,17 @@ public final class TextSummary {
                 report.startUp().pinnedReadyS(),
                 report.startUp().warmUpS(),
                 report.startUp().settled() ? "" : " (not settled)");
+        Report.Prefetch prefetch = report.startUp().prefetch();
+        addLine(
+                "prefetch   %s MiB in %.1f s; %s MiB pending at second 0",
+                formatNumber((double) prefetch.fetchedBytes() / (1 << 20)),
+                prefetch.durationS(),
+                formatNumber((double) prefetch.pendingBytes() / (1 << 20)));
+        if (!report.proxyCounts().isEmpty()) {
+            addLine(
+                    "proxies    %s",
+                    joinItems(report.proxyCounts().entrySet(), entry -> entry.getKey() + " " + entry.getValue()));
+        }
         addLine(
                 "cpu        gateways %.1f us/attempt; leader peak %.2f cores; mean cores: %s",
                 report.cpu().gatewayMicrosPerAttempt(),
@@ -243,6 +277,11 @@ public final class TextSummary {
                             : " goodput=" + goodput + " refusal_p99=" + formatNumber(group.refusalP99Ms()))
                     + " ok=" + formatPrecisely(group.successRatio(), 5));
         }
+        report.surges().stream()
+                .findFirst()
+                .ifPresent(surge -> parts.add("ramp_s=" + Objects.toString(surge.rampS(), "never")
+                        + " refused_within_quota=" + surge.refusedWithinQuota() + " surge_p99="
+                        + formatNumber(surge.criticalP99DuringMs()) + "/" + formatNumber(surge.criticalP99BeforeMs())));
         parts.add("whole_s="
                 + formatNumber(report.placement().recoveries().stream()
                         .mapToDouble(recovery ->

@@ -277,19 +277,25 @@ public final class LocalRun {
                 () -> Stream.concat(cluster.getProcesses().getNodes().stream(), clients.listProxies().stream())
                         .toList(),
                 true);
-        try (LoadGenerator load = clients.startLoad(0, 1)) {
+        try (LoadGenerator load = context.startLoad(clients.connectClients(), 0, 1)) {
             context.startTask(pool::runReads);
             Supplier<String> progress = () -> load.takeProgress() + " | " + sampler.formatProgress();
-            warmUp(context, progress, () -> sampler.getLatest().sample().settled(), clusterStartS, pinnedReadyS);
+            warmUp(
+                    context,
+                    progress,
+                    () -> sampler.getLatest().sample().hasNoPendingWork(),
+                    clusterStartS,
+                    pinnedReadyS);
             VictimSelector selector = new VictimSelector(context.getWorkload());
             Future<?> faults = context.startTask(
                     () -> injector.runFaults(fault -> selector.selectVictims(fault, sampler.getLatest())));
             Future<?> changes = context.startTask(pool::runChanges);
             context.startTask(resources::runCpuSampling);
             context.startTask(resources::runResourceSampling);
+            Future<?> proxyCounts = context.startTask(clients::recordProxyCounters);
             RunContext.Task recordStoreTotals = RunPhases.startStoreSampling(context, cluster.getManifest());
             RunPhases.printProgressUntil(context, progress, load.getFinished()::isDone);
-            RunPhases.waitForTasks(List.of(load.getFinished(), faults, changes));
+            RunPhases.waitForTasks(List.of(load.getFinished(), faults, changes, proxyCounts));
             injector.checkNodes();
             context.stopTasks();
             pool.readPool();

@@ -4,9 +4,10 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.bench.Json;
+import com.dinvale.modelpool.bench.history.HistoryEvent.ProxyCounted;
+import com.dinvale.modelpool.bench.history.RunClock;
 import com.dinvale.modelpool.bench.history.RunHeader;
 import com.dinvale.modelpool.bench.load.Gateways;
-import com.dinvale.modelpool.bench.load.LoadGenerator;
 import com.dinvale.modelpool.bench.load.LoadTarget;
 import com.dinvale.modelpool.bench.scenario.Protocol;
 import com.dinvale.modelpool.bench.scenario.Scenario.Traffic;
@@ -23,13 +24,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What one host's client services need to call a cluster: a key each under TLS, and a proxy each if the run has proxies. */
 public final class RunClients implements AutoCloseable {
     private static final Duration KEY_TIMEOUT = Duration.ofMinutes(10);
+    private static final Pattern PROXY_COUNTER =
+            Pattern.compile("(?m)^modelpool_proxy_(\\w+)_total(?:\\{.*})? (\\S+)$");
 
     private final RunContext context;
     private final ClusterManifest manifest;
@@ -84,8 +89,8 @@ public final class RunClients implements AutoCloseable {
         return proxies.getNodes();
     }
 
-    /** Starts the share of generator {@code generatorIndex}, once the proxies are ready. */
-    public LoadGenerator startLoad(int generatorIndex, int generatorCount) {
+    /** Waits for the proxies, and starts probing the gateways. Call it once. */
+    public LoadTarget connectClients() {
         proxies.waitUntilReady();
         gateways = new Gateways(
                 manifest.selectNodes(NodeRole.GATEWAY).stream()
@@ -94,7 +99,36 @@ public final class RunClients implements AutoCloseable {
                 manifest.findAuthorityFile());
         List<Address> proxyAddresses =
                 proxies.getNodes().stream().map(ClusterNode::parseGrpcAddress).toList();
-        return context.startLoad(new LoadTarget(gateways, clientKeys, proxyAddresses), generatorIndex, generatorCount);
+        return new LoadTarget(gateways, clientKeys, proxyAddresses);
+    }
+
+    /** Reads each proxy's counters at the start and the end of the measured time, and records their increase. */
+    public void recordProxyCounters() throws InterruptedException {
+        RunClock clock = context.getClock();
+        clock.sleepUntil(clock.convertScenarioTime(0));
+        List<Map<String, Long>> initialCounts =
+                listProxies().stream().map(RunClients::fetchCounters).toList();
+        clock.sleepUntil(
+                clock.convertScenarioTime(context.getWorkload().getScenario().durationS()));
+        for (int index = 0; index < initialCounts.size(); index++) {
+            Map<String, Long> counts = fetchCounters(listProxies().get(index));
+            initialCounts.get(index).forEach((name, count) -> counts.merge(name, -count, Long::sum));
+            context.getHistory().addEvent(new ProxyCounted(counts));
+        }
+    }
+
+    private static Map<String, Long> fetchCounters(ClusterNode proxy) {
+        Map<String, Long> counts = new TreeMap<>();
+        try (MetricsClient client = new MetricsClient(null)) {
+            String metrics = client.fetchMetrics(proxy.parseHttpAddress())
+                    .orElseThrow(() -> new OperationFailedException(proxy.id() + " did not answer GET /metrics"));
+            PROXY_COUNTER
+                    .matcher(metrics)
+                    .results()
+                    .forEach(series ->
+                            counts.merge(series.group(1), (long) Double.parseDouble(series.group(2)), Long::sum));
+        }
+        return counts;
     }
 
     @Override

@@ -92,7 +92,7 @@ public final class RunContext implements AutoCloseable {
     }
 
     /** Starts sending the share of generator {@code generatorIndex}. */
-    LoadGenerator startLoad(LoadTarget target, int generatorIndex, int generatorCount) {
+    public LoadGenerator startLoad(LoadTarget target, int generatorIndex, int generatorCount) {
         return new LoadGenerator(workload, header.protocol(), target, clock, history, generatorIndex, generatorCount);
     }
 

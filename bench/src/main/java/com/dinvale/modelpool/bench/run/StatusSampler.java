@@ -30,7 +30,7 @@ public final class StatusSampler {
     private final AdminClient admin;
     private final Semaphore wakeUps = new Semaphore(0);
     private volatile StatusView latest =
-            new StatusView(new StatusSampled(0, 0, 0, "", false, List.of(), List.of()), Map.of());
+            new StatusView(new StatusSampled(0, 0, 0, "", false, 0, 0, List.of(), List.of()), Map.of());
     private volatile long fastUntilMicros = Long.MIN_VALUE;
 
     public StatusSampler(RunContext context, AdminClient admin) {
@@ -93,6 +93,8 @@ public final class StatusSampler {
                             status.path("revision").asLong(0),
                             status.path("leader").asString(""),
                             status.path("settled").asBoolean(false),
+                            status.path("prefetch").path("pending_bytes").asLong(0),
+                            status.path("prefetch").path("fetched_bytes").asLong(0),
                             workers.values().stream()
                                     .filter(worker -> !worker.equals(previous.get(worker.id())))
                                     .toList(),
@@ -137,6 +139,8 @@ public final class StatusSampler {
                 .count();
         long otherCount =
                 live.stream().mapToLong(worker -> worker.replicas().size()).sum() - readyCount;
-        return live.size() + " workers, " + readyCount + (otherCount > 0 ? "+" + otherCount : "") + " replicas";
+        long pendingBytes = latest.sample().prefetchPendingBytes();
+        return live.size() + " workers, " + readyCount + (otherCount > 0 ? "+" + otherCount : "") + " replicas"
+                + (pendingBytes > 0 ? ", " + Math.ceilDiv(pendingBytes, 1 << 20) + " MiB to prefetch" : "");
     }
 }

@@ -91,11 +91,11 @@ public final class HistoryBuilder {
                 new ModelPolicy(INVOICES, 60, List.of("invoice")));
     }
 
-    static long convertTime(double seconds) {
+    public static long convertTime(double seconds) {
         return Math.round((START_S + seconds) * RunClock.SECOND);
     }
 
-    void addEvent(HistoryEvent event) {
+    public void addEvent(HistoryEvent event) {
         writer.addEvent(event);
     }
 
@@ -109,7 +109,7 @@ public final class HistoryBuilder {
                 List.of(models)));
     }
 
-    void addFault(Action action, NodeRole role, int index, double fromS, double untilS) {
+    public void addFault(Action action, NodeRole role, int index, double fromS, double untilS) {
         addEvent(new FaultBegan(convertTime(fromS), action, role, Workload.formatNodeId(role, index)));
         addEvent(new FaultEnded(convertTime(untilS), Workload.formatNodeId(role, index)));
     }
@@ -122,6 +122,8 @@ public final class HistoryBuilder {
                 revision,
                 "controller-0",
                 true,
+                0,
+                0,
                 IntStream.range(0, replicas.size())
                         .mapToObj(index -> new WorkerStatus("worker-" + index, true, revision, replicas.get(index)))
                         .toList(),

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.bench.check.HistoryBuilder;
 import com.dinvale.modelpool.bench.history.History;
+import com.dinvale.modelpool.bench.history.HistoryEvent.StatusSampled;
 import com.dinvale.modelpool.bench.history.HistoryWriter;
 import com.dinvale.modelpool.bench.history.ReplyCode;
+import com.dinvale.modelpool.bench.scenario.Action;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportsTest {
     @TempDir
@@ -37,6 +42,69 @@ class ReportsTest {
         assertThat(receipts.series().goodput()).startsWith(0, 99, 0);
         assertThat(report.expectations()).extracting(Report.Goal::met).containsExactly(true, false);
         assertThat(report.passed()).isFalse();
+    }
+
+    @Test
+    void surgeFiguresFollowTheScenariosBound() {
+        HistoryBuilder history = new HistoryBuilder(directory, "test");
+        history.addRequests(HistoryBuilder.RECEIPTS, 100, 0, 1.9, 0.031, ReplyCode.RESULT);
+        history.addRequests(HistoryBuilder.RECEIPTS, 100, 2, 16.9, 0.05, ReplyCode.RESULT);
+        history.addRequests(HistoryBuilder.RECEIPTS, 100, 17, 18, 0.15, ReplyCode.RESULT);
+        // From second 2, 120 invoices/s meet a quota of 60/s, and a reserve of 20/s.
+        int[] resultCounts = {20, 15, 53, 54};
+        for (int index = 0; index < resultCounts.length; index++) {
+            history.addRequests(
+                    HistoryBuilder.INVOICES, resultCounts[index], 2 + index, 2.8 + index, 0.1, ReplyCode.RESULT);
+            history.addRequests(
+                    HistoryBuilder.INVOICES,
+                    120 - resultCounts[index],
+                    2 + index,
+                    2.8 + index,
+                    0.001,
+                    ReplyCode.NO_CAPACITY);
+        }
+        assertThat(Reports.createReport(history.finishHistory()).surges())
+                .singleElement()
+                .usingRecursiveComparison()
+                .withEqualsForType((actual, expected) -> Math.abs(actual - expected) < 0.05, Double.class)
+                .isEqualTo(new Report.Surge("invoice-classifier", 2, 60, 4, 40 + 45 + 7 + 6, 0.75, 31, 50));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1990, 0, false", "2010, 0, true", "1590, 2, false", "1610, 2, true"})
+    void resultsBeyondTheLiveSlotTimeFailTheRun(int resultCount, int pausedCount, boolean expectedError) {
+        HistoryBuilder history = new HistoryBuilder(directory, "test");
+        for (int index = 0; index < pausedCount; index++) {
+            history.addFault(Action.PAUSE, NodeRole.WORKER, index, 5, 25);
+        }
+        // Ten workers with two slots have 2,000 times 100 ms in 10 s.
+        history.addRequests(HistoryBuilder.INVOICES, resultCount, 10, 19.8, 0.1, ReplyCode.RESULT);
+        assertThat(Reports.createReport(history.finishHistory()).errors())
+                .hasSize(expectedError ? 1 : 0)
+                .allMatch(error -> error.contains("more compute time") && error.contains("from 10 s"));
+    }
+
+    @Test
+    void prefetchIsTimedUpToTheEndOfTheWarmUp() {
+        HistoryBuilder history = new HistoryBuilder(directory, "test");
+        long[][] samples = {{-20, 0, 0}, {-15, 900, 100}, {-10, 400, 600}, {-8, 0, 1000}, {-1, 0, 1000}, {5, 70, 2000}};
+        for (long[] sample : samples) {
+            long micros = HistoryBuilder.convertTime((double) sample[0]);
+            history.addEvent(new StatusSampled(
+                    micros, micros, 1, "controller-0", true, sample[1], sample[2], List.of(), List.of()));
+        }
+        assertThat(Reports.createReport(history.finishHistory()).startUp().prefetch())
+                .isEqualTo(new Report.Prefetch(7, 1000, 0));
+    }
+
+    @Test
+    void historyOfTheFirstFormatGivesTheFiguresThatItsReleaseReported() throws Exception {
+        Path file = Path.of(getClass().getResource("/history-0.2.1/history.bin").toURI());
+        Report report = Reports.createReport(new History(List.of(file)));
+        assertThat(report.passed()).isTrue();
+        assertThat(report.run().scenario().traffic().getFirst().payloadBytes()).isEqualTo(2048);
+        assertThat(TextSummary.formatReport(report).lines())
+                .containsAll(Files.readAllLines(file.resolveSibling("summary.txt")));
     }
 
     @Test

@@ -100,6 +100,8 @@ class ScenarioTest {
                 "\"workers\": 2|\"workers\": 0|pool.workers is 0; it must be an integer from 1",
                 "\"model\": \"m\"|\"model\": \"x\"|traffic[0].model is \"x\"",
                 "[[0, 5]]|[[3, 5], [2, 1]]|traffic[0].rate[1][0] is 2",
+                "[[0, 5]]|[[0, 5]], \"payload_bytes\": {\"median\": 9, \"p99\": 8}|traffic[0].payload_bytes.p99 is 8; it must be an integer from 9",
+                "kill|slow|events[0].stopped_share is missing",
                 "kill|melt|events[0].action is \"melt\"; it must be one of kill",
                 "\"at_s\": 1|\"at_s\": 9|events[0].at_s is 9",
                 "\"t\",|\"t\"|is not valid JSON at line"
