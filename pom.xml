@@ -16,6 +16,7 @@
     <module>worker</module>
     <module>controller</module>
     <module>client</module>
+    <module>proxy</module>
     <module>launcher</module>
     <module>bench</module>
     <module>simulator</module>

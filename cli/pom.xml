@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-proxy</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
       <artifactId>modelpool-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

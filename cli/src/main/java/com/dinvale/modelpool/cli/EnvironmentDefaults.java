@@ -43,11 +43,11 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
 
     /** A cluster that the command line names takes precedence over one that the environment names. */
     private boolean selectsAnotherCluster(OptionSpec option) {
-        if (option.command().findOption("--token-file") == null) {
+        if (option.command().findOption("--ca-file") == null) {
             return false;
         }
         return option.longestName().equals("--dir")
-                ? givenOptions.contains("--controllers")
+                ? givenOptions.contains("--controllers") || givenOptions.contains("--gateway-addresses")
                 : givenOptions.contains("--dir") && REMOTE_OPTIONS.contains(option.longestName());
     }
 }

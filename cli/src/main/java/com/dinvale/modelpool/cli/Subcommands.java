@@ -30,6 +30,7 @@ import com.dinvale.modelpool.cli.infer.InferCommand;
 import com.dinvale.modelpool.cli.infer.MeasureCommand;
 import com.dinvale.modelpool.cli.node.ControllerCommand;
 import com.dinvale.modelpool.cli.node.GatewayCommand;
+import com.dinvale.modelpool.cli.node.ProxyCommand;
 import com.dinvale.modelpool.cli.node.StoreCommand;
 import com.dinvale.modelpool.cli.node.WorkerCommand;
 import com.dinvale.modelpool.cli.plan.PlanCommand;
@@ -52,6 +53,7 @@ final class Subcommands {
             GatewayCommand.class,
             WorkerCommand.class,
             StoreCommand.class,
+            ProxyCommand.class,
             PushCommand.class,
             ArtifactsCommand.class,
             GetCommand.class,

@@ -4,13 +4,20 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.client.routing.BufferBudget;
+import com.dinvale.modelpool.client.routing.Connector;
+import com.dinvale.modelpool.client.routing.GatewayRequest;
+import com.dinvale.modelpool.client.routing.GatewayRouter;
+import com.dinvale.modelpool.client.routing.RouterSettings;
+import com.dinvale.modelpool.client.routing.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,7 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -31,28 +38,20 @@ import org.jspecify.annotations.Nullable;
  * A client of a pool's gateways. Every call ends by its timeout in exactly one {@link InferenceReply}, also when its
  * gateway dies or pauses, or in an {@link InvalidRequestException}. A request may be executed more than once.
  *
- * <p>Thread-safe. It has one I/O thread; create one for an application and share it.
+ * <p>Thread-safe. It has two I/O threads; create one for an application and share it.
  */
 public final class ModelPoolClient implements AutoCloseable {
-    /** Approximates the objects of a call. */
-    private static final int CALL_OVERHEAD_BYTES = 1024;
-
-    private static final long MAX_PENDING_BYTES = 256 << 20;
-    /** The part of {@link #MAX_PENDING_BYTES} that only requests of up to {@link #SMALL_REQUEST_BYTES} may use. */
-    private static final long SMALL_RESERVE_BYTES = 64 << 20;
-
-    private static final int SMALL_REQUEST_BYTES = 64 << 10;
+    private static final long MAX_BUFFER_BYTES = 256 << 20;
     private static final int MAX_REQUEST_BYTES = 64 << 20;
-    private static final long FIRST_CONNECTION_SECONDS = 5;
 
     /** Compiled code outlives a client, so one complete warm-up serves the whole process. */
     private static volatile boolean warmedUp;
 
     private final EventLoopGroup loopGroup;
-    private final EventLoop loop;
-    private final GatewayGroup gateways;
+    private final BufferBudget budget = new BufferBudget(MAX_BUFFER_BYTES);
+    private final GatewayRouter router;
+    private final List<AsciiString> headerFields;
     private final Executor callbackExecutor;
-    private final AtomicLong pendingBytes = new AtomicLong();
 
     /** Starts to configure a client for the gRPC addresses of the gateways. */
     public static Builder builder(List<Address> gatewayAddresses) {
@@ -62,17 +61,19 @@ public final class ModelPoolClient implements AutoCloseable {
     @SuppressWarnings("StaticAssignmentInConstructor") // The flag is about the process.
     private ModelPoolClient(Builder builder) {
         loopGroup = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("modelpool-client", true), NioIoHandler.newFactory());
-        loop = loopGroup.next();
+                2, new DefaultThreadFactory("modelpool-client", true), NioIoHandler.newFactory());
         callbackExecutor = builder.callbackExecutor;
-        gateways = new GatewayGroup(loop, builder.retryOverloads);
-        SslContext tlsContext = builder.tlsContext;
-        String clientKey = builder.clientKey;
-        loop.execute(() -> gateways.connect(builder.addresses, tlsContext, clientKey));
+        headerFields = WireFormat.createHeaderFields(builder.clientKey);
+        RouterSettings settings = new RouterSettings(
+                builder.addresses,
+                new Connector(NioSocketChannel.class, builder.tlsContexts),
+                budget,
+                builder.discovery,
+                builder.retryOverloads,
+                /* enforceModelDeadlines= */ false);
+        router = new GatewayRouter(settings, loopGroup.next(), loopGroup.next());
         WireFormat.decodeSamples();
-        gateways.getFirstConnection()
-                .completeOnTimeout(null, FIRST_CONNECTION_SECONDS, TimeUnit.SECONDS)
-                .join();
+        router.awaitFirstConnection();
         if (!warmedUp && builder.warmupLimit.isPositive()) {
             warmedUp = warmUp(builder.warmupLimit);
         }
@@ -125,27 +126,30 @@ public final class ModelPoolClient implements AutoCloseable {
         }
         ByteBuf encoded = WireFormat.encodeRequest(request);
         // A caller that does not wait may reuse the buffers of its tensors at once.
-        ByteBuf message = callerWaits && tensorBytes > SMALL_REQUEST_BYTES
+        ByteBuf message = callerWaits && tensorBytes > BufferBudget.MAX_SMALL_BYTES
                 ? encoded
                 : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
-        long callBytes = (long) message.readableBytes() + CALL_OVERHEAD_BYTES;
-        long limitBytes = MAX_PENDING_BYTES - (message.readableBytes() > SMALL_REQUEST_BYTES ? SMALL_RESERVE_BYTES : 0);
-        boolean withinLimit = pendingBytes.addAndGet(callBytes) <= limitBytes;
+        long callBytes = (long) message.readableBytes() + BufferBudget.CALL_OVERHEAD_BYTES;
+        if (!budget.tryReserve(callBytes, message.readableBytes(), router.isCritical(request.model()))) {
+            return CompletableFuture.completedFuture(new InferenceReply.Overload(
+                    router.createFailure(Reason.NO_CAPACITY, request.model(), budget.describeExhaustion())));
+        }
         CompletableFuture<InferenceReply> reply = new CompletableFuture<>();
-        reply.whenComplete((value, error) -> pendingBytes.addAndGet(-callBytes));
+        reply.whenComplete((value, error) -> budget.release(callBytes));
+        GatewayRequest routed = new GatewayRequest(
+                request.model(),
+                HttpMethod.POST.asciiName(),
+                path,
+                headerFields,
+                message,
+                startNanos,
+                request.timeout().toNanos());
         try {
-            loop.execute(() -> {
-                ClientCall call = new ClientCall(gateways, request, path, message, startNanos, reply);
-                if (!withinLimit) {
-                    call.endWithoutResult("this client has more than " + limitBytes + " bytes of requests in progress");
-                    return;
+            Runnable cancelCall = router.startCall(routed, new ReplyDecoder(router, request.model(), reply));
+            reply.whenComplete((value, error) -> {
+                if (reply.isCancelled()) {
+                    cancelCall.run();
                 }
-                gateways.startCall(call);
-                reply.whenComplete((value, error) -> {
-                    if (reply.isCancelled()) {
-                        loop.execute(call::release);
-                    }
-                });
             });
         } catch (RejectedExecutionException e) {
             reply.cancel(false);
@@ -158,9 +162,9 @@ public final class ModelPoolClient implements AutoCloseable {
     @Override
     public synchronized void close() {
         if (!loopGroup.isShuttingDown()) {
-            loop.execute(gateways::close);
+            router.close();
             var stopped = loopGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-            if (!loop.inEventLoop()) {
+            if (!router.getLoop(true).inEventLoop() && !router.getLoop(false).inEventLoop()) {
                 stopped.awaitUninterruptibly();
             }
         }
@@ -169,9 +173,10 @@ public final class ModelPoolClient implements AutoCloseable {
     /** The settings of a client. */
     public static final class Builder {
         private final List<Address> addresses;
-        private @Nullable SslContext tlsContext;
+        private @Nullable Supplier<SslContext> tlsContexts;
         private @Nullable String clientKey;
         private boolean retryOverloads = true;
+        private boolean discovery = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
         private Duration warmupLimit = Duration.ofSeconds(2);
 
@@ -184,12 +189,13 @@ public final class ModelPoolClient implements AutoCloseable {
 
         /** Uses TLS, and trusts the certificate authorities in the PEM file {@code authorityFile}. */
         public Builder useTls(Path authorityFile) {
-            tlsContext = TlsContexts.createContext(authorityFile);
+            tlsContexts = TlsContexts.trustAuthorityFile(authorityFile);
             return this;
         }
 
         public Builder useTls(SSLContext context) {
-            tlsContext = TlsContexts.wrapContext(context);
+            SslContext wrapped = TlsContexts.wrapContext(context);
+            tlsContexts = () -> wrapped;
             return this;
         }
 
@@ -198,6 +204,12 @@ public final class ModelPoolClient implements AutoCloseable {
                 throw new InvalidInputException("a client key has 1 to 4096 printable ASCII characters");
             }
             clientKey = key.strip();
+            return this;
+        }
+
+        /** Sets whether the client also uses the gateways that the given ones name. Default: true. */
+        public Builder setDiscovery(boolean discovery) {
+            this.discovery = discovery;
             return this;
         }
 

@@ -1,9 +1,7 @@
 package com.dinvale.modelpool.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
@@ -12,38 +10,49 @@ import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.client.routing.WireHeaders;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC encoding of requests, results and failures. */
 final class WireFormat {
     /** The compression flag and the length that precede a message. */
-    static final int PREFIX_BYTES = 5;
+    private static final int PREFIX_BYTES = 5;
 
     static final AsciiString INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
     static final AsciiString HEALTH_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
 
     private WireFormat() {}
 
+    static List<AsciiString> createHeaderFields(@Nullable String clientKey) {
+        return Stream.concat(
+                        Stream.of("content-type", "application/grpc", "te", "trailers"),
+                        clientKey == null ? Stream.empty() : Stream.of("authorization", "Bearer " + clientKey))
+                .map(AsciiString::of)
+                .toList();
+    }
+
     /** Decodes a result with an output and a failure, neither of which a health call returns, to warm that code up. */
     static void decodeSamples() {
         try {
-            decodeResult(ModelInferResponse.newBuilder()
+            decodeMessage(ModelInferResponse.newBuilder()
                     .putParameters(
                             "digest",
                             InferParameter.newBuilder().setStringParam("digest").build())
@@ -54,7 +63,7 @@ final class WireFormat {
                     .addRawOutputContents(ByteString.copyFrom(new byte[Integer.BYTES]))
                     .build()
                     .toByteArray());
-            decodeFailure(new DefaultHttp2Headers().add(Outcome.REASON_HEADER, Reason.NO_CAPACITY.name()));
+            WireHeaders.findFailure(new DefaultHttp2Headers().add(Outcome.REASON_HEADER, Reason.NO_CAPACITY.name()));
         } catch (IOException e) {
             throw new AssertionError("the samples are valid", e);
         }
@@ -104,8 +113,24 @@ final class WireFormat {
         return ByteBuffer.wrap(header);
     }
 
+    /** Throws {@link IOException} for a response that no gateway wrote. */
+    static InferenceReply.Result decodeResult(GatewayResponse response) throws IOException {
+        Http2Headers last = response.getLastHeaders();
+        ByteBuf body = response.body();
+        int messageBytes = body.readableBytes() - PREFIX_BYTES;
+        if (!last.contains(WireHeaders.STATUS, "0")) {
+            throw new IOException(
+                    "unexpected reply with HTTP status " + response.headers().status() + ", gRPC status "
+                            + last.get(WireHeaders.STATUS) + " and message '" + last.get(WireHeaders.MESSAGE) + "'");
+        }
+        if (messageBytes < 0 || body.getByte(0) != 0 || body.getInt(1) != messageBytes) {
+            throw new IOException("the response is not one uncompressed message");
+        }
+        return decodeMessage(ByteBufUtil.getBytes(body, PREFIX_BYTES, messageBytes));
+    }
+
     /** Returns a result whose tensors share {@code message}. */
-    static InferenceReply.Result decodeResult(byte[] message) throws IOException {
+    private static InferenceReply.Result decodeMessage(byte[] message) throws IOException {
         CodedInputStream input = UnsafeByteOperations.unsafeWrap(message).newCodedInput();
         input.enableAliasing(true);
         ModelInferResponse response = ModelInferResponse.parseFrom(input);
@@ -128,30 +153,5 @@ final class WireFormat {
             throw new IOException(e.getMessage(), e);
         }
         return new InferenceReply.Result(response.getModelVersion(), List.copyOf(outputs));
-    }
-
-    /** Throws {@link IOException} for trailers that no gateway wrote, such as a proxy's. */
-    static Failure decodeFailure(Http2Headers trailers) throws IOException {
-        try {
-            return new Failure(
-                    Reason.valueOf(decodeText(trailers.get(Outcome.REASON_HEADER))),
-                    decodeText(trailers.get("grpc-message")),
-                    decodeText(trailers.get(Outcome.FALLBACK_HEADER)),
-                    Math.max(0, trailers.getInt("grpc-retry-pushback-ms", 0)));
-        } catch (IllegalArgumentException e) {
-            throw new IOException(
-                    "unexpected reply with HTTP status " + trailers.status() + ", gRPC status "
-                            + trailers.get("grpc-status") + " and message '" + trailers.get("grpc-message") + "'",
-                    e);
-        }
-    }
-
-    private static String decodeText(@Nullable CharSequence encoded) {
-        return encoded == null ? "" : URLDecoder.decode(encoded.toString().replace("+", "%2B"), UTF_8);
-    }
-
-    /** Formats a {@code grpc-timeout}, which has at most 8 digits. */
-    static String formatTimeout(long nanos) {
-        return nanos < 100_000_000_000L ? Math.max(1, nanos / 1000) + "u" : nanos / 1_000_000 + "m";
     }
 }

@@ -124,24 +124,24 @@ class ModelPoolClientTest {
     }
 
     @Test
-    void avoidsAGatewayWhileItIsNotPreferred() throws InterruptedException {
+    void avoidsAGatewayWhileItsResultsAreLate() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
-            first.ejected = true;
+            first.delayMillis = 200;
             AtomicInteger avoidedRoundCount = new AtomicInteger();
             // A gateway that is silent for a moment is avoided too, but not for so many rounds in succession.
             waitUntil(() -> {
                 boolean avoided = countArrivals(client, first) == 0;
                 return avoidedRoundCount.updateAndGet(count -> avoided ? count + 1 : 0) >= 100;
             });
-            first.ejected = false;
+            first.delayMillis = 0;
             waitUntil(() -> countArrivals(client, first) > 0);
         }
     }
 
     @Test
-    void usesAGatewayThatIsNotPreferredIfThereIsNoOther() throws InterruptedException {
+    void usesASlowGatewayIfThereIsNoOther() throws InterruptedException {
         try (ModelPoolClient client = connectToBoth()) {
-            first.ejected = true;
+            first.delayMillis = 200;
             waitUntil(() -> countArrivals(client, first) == 0);
             second.close();
             assertThat(countArrivals(client, first)).isGreaterThanOrEqualTo(10);

@@ -4,10 +4,10 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
-import com.dinvale.modelpool.gateway.GatewayEndpoints;
 import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -18,11 +18,14 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real front end whose backend returns the inputs, fails, or never answers, and whose thread can be paused. */
 final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     static final String DIGEST = "sha256:" + "cd".repeat(32);
+    private static final PolicySnapshot POLICY =
+            new PolicySnapshot(Policy.newBuilder().setRevision(1).build());
 
     final NodeLoop loop = new NodeLoop("scripted-gateway");
     final List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
@@ -32,7 +35,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
     final Address address;
     volatile Failure failure;
     volatile boolean holding;
-    volatile boolean ejected;
+    volatile int delayMillis;
     volatile long lastTimeoutNanos;
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
     private boolean closed;
@@ -42,7 +45,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
                 new Transport(loop, security),
                 this,
                 new Frontend.Settings(new Address("127.0.0.1", 0), new Address("127.0.0.1", port), false),
-                new GatewayEndpoints(() -> !ejected, new NodeEndpoints(security, () -> true, registry -> {})));
+                new NodeEndpoints(security, () -> true, registry -> {}));
         address = new Address("127.0.0.1", frontend.getGrpcPort());
     }
 
@@ -70,10 +73,13 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
             public void submitInputs(ByteBuf inputs) {
                 if (held) {
                     heldCount.incrementAndGet();
-                } else {
-                    call.onResult(DIGEST, inputs, CallTrace.NONE);
+                    inputs.release();
+                    return;
                 }
-                inputs.release();
+                loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> {
+                    call.onResult(DIGEST, inputs, CallTrace.NONE);
+                    inputs.release();
+                });
             }
 
             @Override
@@ -102,7 +108,7 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
 
     @Override
     public PolicySnapshot getPolicy() {
-        return PolicySnapshot.NONE;
+        return POLICY;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -93,6 +94,14 @@ public record ClusterManifest(
     public List<Address> getControllerAddresses() {
         return selectNodes(NodeRole.CONTROLLER).stream()
                 .map(ClusterNode::parseHttpAddress)
+                .toList();
+    }
+
+    /** Returns the gRPC addresses. */
+    @JsonIgnore
+    public List<Address> getGatewayAddresses() {
+        return selectNodes(NodeRole.GATEWAY).stream()
+                .map(node -> Address.parseAddress(Objects.requireNonNull(node.grpc())))
                 .toList();
     }
 

@@ -29,6 +29,7 @@ class ArchitectureTest {
         "worker",
         "controller",
         "client",
+        "proxy",
         "launcher",
         "bench",
         "simulator",
@@ -49,6 +50,7 @@ class ArchitectureTest {
         "gateway, api core transport",
         "worker, api core transport artifact runtime",
         "controller, api core transport artifact",
+        "proxy, api transport client",
         "launcher, api transport artifact client",
         "bench, api core transport artifact client launcher",
         "simulator, api core"

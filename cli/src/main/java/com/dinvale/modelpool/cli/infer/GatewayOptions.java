@@ -1,14 +1,12 @@
 package com.dinvale.modelpool.cli.infer;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,10 +32,8 @@ final class GatewayOptions {
         ModelPoolClient.Builder builder = ModelPoolClient.builder(
                 gateways != null
                         ? gateways
-                        : cluster.requireManifest("--gateway-addresses").selectNodes(NodeRole.GATEWAY).stream()
-                                .map(node -> Address.parseAddress(Objects.requireNonNull(node.grpc())))
-                                .toList());
-        builder.setWarmupLimit(Duration.ZERO);
+                        : cluster.requireManifest("--gateway-addresses").getGatewayAddresses());
+        builder.setWarmupLimit(Duration.ZERO).setDiscovery(false);
         Path authorityFile = cluster.findAuthorityFile();
         if (authorityFile != null) {
             builder.useTls(authorityFile);

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.transport.Security;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -67,15 +68,20 @@ abstract class NodeCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws InterruptedException {
-        NameResolver.disableCaching();
         NodeSettings settings = createSettings();
+        return runUntilSignal(id, processGroup, () -> startNode(settings));
+    }
+
+    static int runUntilSignal(String id, boolean processGroup, Supplier<RunningNode> starter)
+            throws InterruptedException {
+        NameResolver.disableCaching();
         if (processGroup) {
             Posix.leadProcessGroup();
         }
         Logging.configureNode(id);
         RunningNode node;
         try {
-            node = startNode(settings);
+            node = starter.get();
         } catch (RuntimeException e) {
             Logging.flushLines();
             throw e;

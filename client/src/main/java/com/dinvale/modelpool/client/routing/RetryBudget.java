@@ -1,21 +1,20 @@
-package com.dinvale.modelpool.client;
+package com.dinvale.modelpool.client.routing;
 
-/** Limits retries to a share of the calls, so that they cannot multiply an overload. */
+/** Limits retries to a tenth of the calls, so that they cannot multiply an overload. */
 final class RetryBudget {
+    private static final double TOKENS_PER_CALL = 0.1;
     private static final double INITIAL_TOKENS = 100;
 
-    private final double tokensPerCall;
     private final double maxTokens;
     private double tokens;
 
-    RetryBudget(double tokensPerCall, double maxTokens) {
-        this.tokensPerCall = tokensPerCall;
+    RetryBudget(double maxTokens) {
         this.maxTokens = maxTokens;
         tokens = Math.min(INITIAL_TOKENS, maxTokens);
     }
 
     void recordCall() {
-        tokens = Math.min(maxTokens, tokens + tokensPerCall);
+        tokens = Math.min(maxTokens, tokens + TOKENS_PER_CALL);
     }
 
     boolean tryAcquire() {

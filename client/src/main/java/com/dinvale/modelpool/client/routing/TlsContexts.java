@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.client;
+package com.dinvale.modelpool.client.routing;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -10,11 +10,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** Creates the TLS contexts of connections to gateways. */
-final class TlsContexts {
+public final class TlsContexts {
     private static final ApplicationProtocolConfig HTTP2 = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,
             ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
@@ -23,8 +24,27 @@ final class TlsContexts {
 
     private TlsContexts() {}
 
+    /** Trusts the authorities in a PEM file as it is when a connection opens, so that they can be rotated. */
+    public static Supplier<SslContext> trustAuthorityFile(Path authorityFile) {
+        return new Supplier<>() {
+            private long loadedTimestamp = authorityFile.toFile().lastModified();
+            private SslContext context = createContext(authorityFile);
+
+            @Override
+            public synchronized SslContext get() {
+                long timestamp = authorityFile.toFile().lastModified();
+                // A program may delete the file once it has a client.
+                if (timestamp != loadedTimestamp && timestamp != 0) {
+                    context = createContext(authorityFile);
+                    loadedTimestamp = timestamp;
+                }
+                return context;
+            }
+        };
+    }
+
     /** Uses BoringSSL where its native library is on the class path, and the JDK's TLS on other platforms. */
-    static SslContext createContext(Path authorityFile) {
+    private static SslContext createContext(Path authorityFile) {
         try {
             return SslContextBuilder.forClient()
                     .trustManager(authorityFile.toFile())
@@ -35,7 +55,7 @@ final class TlsContexts {
         }
     }
 
-    static SslContext wrapContext(SSLContext context) {
+    public static SslContext wrapContext(SSLContext context) {
         return new JdkSslContext(
                 context,
                 true,

@@ -1,0 +1,191 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Scheduler;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's connections to one gateway. Large requests have a connection of their own, so that small ones do not wait
+ * behind them. Confined to the lane's event loop.
+ */
+final class Gateway {
+    private static final long CONNECT_TIMEOUT_MILLIS = 5000;
+    private static final long MIN_RECONNECT_MILLIS = 50;
+    private static final long MAX_RECONNECT_MILLIS = 1000;
+
+    /** What the gateways of a lane share. */
+    record Context(
+            EventLoop loop, Scheduler clock, Connector connector, SlownessDetector detector, Runnable onChange) {}
+
+    private final Context context;
+    private final Address address;
+    private final AsciiString scheme;
+    private final AsciiString authority;
+    /** Every open connection, retired ones included. */
+    private final List<GatewayConnection> connections = new ArrayList<>();
+
+    private final ConnectionSlot small;
+    private final ConnectionSlot large;
+    private String lastError = "connecting";
+    private long pushbackEndNanos = System.nanoTime();
+    private boolean ready = true;
+    private boolean removed;
+
+    Gateway(Context context, Address address) {
+        this.context = context;
+        this.address = address;
+        scheme = AsciiString.of(context.connector().usesTls() ? "https" : "http");
+        authority = AsciiString.of(address.toString());
+        small = new ConnectionSlot(true);
+        large = new ConnectionSlot(false);
+    }
+
+    Address getAddress() {
+        return address;
+    }
+
+    String getLastError() {
+        return lastError;
+    }
+
+    Http2Headers createHeaders(AsciiString method, AsciiString path, AsciiString... fields) {
+        return ReadOnlyHttp2Headers.clientHeaders(false, method, path, scheme, authority, fields);
+    }
+
+    boolean isConnecting() {
+        return small.connection.isConnecting() || large.connection.isConnecting();
+    }
+
+    boolean isSilent() {
+        return small.connection.isSilent() || large.connection.isSilent();
+    }
+
+    boolean isReady() {
+        return ready && findConnection(0) != null;
+    }
+
+    void setReady(boolean ready) {
+        this.ready = ready;
+    }
+
+    /** Whether the gateway has said that callers should try another. */
+    boolean isRefusing(long nowNanos) {
+        return !ready || nowNanos - pushbackEndNanos < 0;
+    }
+
+    void applyPushback(Failure failure) {
+        lastError = failure.message();
+        pushbackEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
+    }
+
+    /** Returns null if the gateway is not connected or has no free stream. */
+    @Nullable
+    GatewayConnection findConnection(int bodyBytes) {
+        boolean prefersLarge = bodyBytes > BufferBudget.MAX_SMALL_BYTES || !small.connection.canSend();
+        return prefersLarge && large.connection.canSend()
+                ? large.connection
+                : small.connection.canSend() ? small.connection : null;
+    }
+
+    void sendPing() {
+        small.connection.sendPing();
+    }
+
+    /** Returns whether any connection awaits an answer. */
+    boolean checkSilence() {
+        connections.removeIf(GatewayConnection::isClosed);
+        boolean waiting = false;
+        for (int index = 0; index < connections.size(); index++) {
+            waiting |= connections.get(index).checkSilence();
+        }
+        return waiting;
+    }
+
+    /** Lets the calls in progress finish, and opens no more connections. */
+    void remove() {
+        removed = true;
+        connections.forEach(connection -> connection.retire("removed"));
+    }
+
+    /** Keeps one connection open. */
+    private final class ConnectionSlot implements GatewayConnection.Listener {
+        /** The pings of large requests wait behind their bytes, so they do not measure the gateway. */
+        private final boolean measuresPings;
+
+        private GatewayConnection connection;
+        private long reconnectMillis = MIN_RECONNECT_MILLIS;
+        private long openedNanos;
+        private boolean established;
+
+        ConnectionSlot(boolean measuresPings) {
+            this.measuresPings = measuresPings;
+            connection = openConnection();
+        }
+
+        private GatewayConnection openConnection() {
+            GatewayConnection opened = GatewayConnection.create(this, context.clock());
+            openedNanos = System.nanoTime();
+            established = false;
+            connections.removeIf(GatewayConnection::isClosed);
+            connections.add(opened);
+            context.connector().connect(context.loop(), address, opened, opened::closeConnection);
+            context.loop()
+                    .schedule(
+                            () -> {
+                                if (opened.isConnecting()) {
+                                    opened.closeConnection("not connected within " + CONNECT_TIMEOUT_MILLIS + " ms");
+                                }
+                            },
+                            CONNECT_TIMEOUT_MILLIS,
+                            TimeUnit.MILLISECONDS);
+            return opened;
+        }
+
+        @Override
+        public void onEstablished() {
+            established = true;
+            reconnectMillis = MIN_RECONNECT_MILLIS;
+            lastError = "no free stream";
+            context.onChange().run();
+        }
+
+        @Override
+        public void onRetired(String cause) {
+            lastError = cause;
+            if (removed) {
+                return;
+            }
+            if (established && System.nanoTime() - openedNanos > TimeUnit.MILLISECONDS.toNanos(MIN_RECONNECT_MILLIS)) {
+                // A gateway limits the age of connections, so calls must find the successor already on its way.
+                reconnect();
+            } else {
+                long delayMillis = ThreadLocalRandom.current().nextLong(reconnectMillis / 2, reconnectMillis);
+                reconnectMillis = Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS);
+                context.loop().schedule(this::reconnect, delayMillis, TimeUnit.MILLISECONDS);
+            }
+            context.onChange().run();
+        }
+
+        private void reconnect() {
+            if (!removed) {
+                connection = openConnection();
+            }
+        }
+
+        @Override
+        public void onPingAnswered(long roundTripNanos) {
+            if (measuresPings) {
+                context.detector().recordPing(address, roundTripNanos, System.nanoTime());
+            }
+        }
+    }
+}

@@ -1,0 +1,383 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/2 connection to a gateway, and whether it answers. Confined to the event loop of its lane. */
+final class GatewayConnection extends Http2ConnectionHandler {
+    private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
+    private static final int WINDOW_BYTES = 8 << 20;
+    /** A connection is replaced before its stream ids run out. */
+    private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 16;
+
+    interface Listener {
+        void onEstablished();
+
+        /** The connection takes no more requests, so it needs a successor. */
+        void onRetired(String cause);
+
+        void onPingAnswered(long roundTripNanos);
+    }
+
+    private final Listener listener;
+    /** Stands still while this thread does not run, so that a pause of the caller is not taken for silence. */
+    private final Scheduler clock;
+
+    private final IntObjectMap<Exchange> exchanges = new IntObjectHashMap<>();
+    private final Runnable flushTask = this::flushWrites;
+    private @Nullable ChannelHandlerContext context;
+    private boolean established;
+    private boolean retired;
+    private boolean closed;
+    private boolean flushScheduled;
+    private boolean pingPending;
+    private long quietSinceNanos;
+    private long silenceNanos;
+    private long roundTripNanos;
+
+    static GatewayConnection create(Listener listener, Scheduler clock) {
+        return new Builder(listener, clock).build();
+    }
+
+    private GatewayConnection(
+            Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+        super(decoder, encoder, settings, /* decoupleCloseAndGoAway= */ true);
+        listener = builder.listener;
+        clock = builder.clock;
+        FrameListener frameListener = new FrameListener();
+        connection().addListener(frameListener);
+        decoder.frameListener(frameListener);
+    }
+
+    /** Whether the gateway has not yet sent its settings. */
+    boolean isConnecting() {
+        return !established && !retired;
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean canSend() {
+        return established && !retired && connection().local().canOpenStream();
+    }
+
+    /** Returns for how long, beyond four round trips, the gateway has owed an answer and sent nothing. */
+    long getSilenceNanos() {
+        return silenceNanos;
+    }
+
+    boolean isSilent() {
+        return silenceNanos >= THRESHOLDS.minSilenceNanos();
+    }
+
+    private boolean isWaiting() {
+        return !closed && (pingPending || !exchanges.isEmpty());
+    }
+
+    private void startWaiting() {
+        if (!isWaiting()) {
+            quietSinceNanos = clock.getNanos();
+        }
+    }
+
+    /** Returns false if the gateway owes no answer, so that no check is needed until the next request. */
+    boolean checkSilence() {
+        if (!isWaiting()) {
+            return false;
+        }
+        long quietNanos = clock.getNanos() - quietSinceNanos;
+        silenceNanos = pingPending ? quietNanos - 4 * roundTripNanos : 0;
+        if (silenceNanos > THRESHOLDS.closeAfterNanos()) {
+            retire("no reply to a ping");
+        } else if (quietNanos >= THRESHOLDS.pingAfterNanos()) {
+            sendPing();
+        }
+        return true;
+    }
+
+    private ChannelHandlerContext getContext() {
+        return Objects.requireNonNull(context);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) throws Exception {
+        this.context = context;
+        super.handlerAdded(context);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) throws Exception {
+        if (closed) {
+            context.close();
+            return;
+        }
+        super.channelActive(context);
+        decoder().flowController().incrementWindowSize(connection().connectionStream(), WINDOW_BYTES);
+        scheduleFlush();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        quietSinceNanos = clock.getNanos();
+        silenceNanos = 0;
+        super.channelRead(context, message);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        closeConnection("connection closed");
+        super.channelInactive(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeConnection(describeError(cause));
+    }
+
+    @Override
+    protected void onConnectionError(
+            ChannelHandlerContext context, boolean outbound, Throwable cause, @Nullable Http2Exception http2Cause) {
+        closeConnection(describeError(cause));
+    }
+
+    /** The reason of a failed TLS handshake is in the causes. */
+    private static String describeError(Throwable error) {
+        return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                .map(Throwable::getMessage)
+                .filter(Objects::nonNull)
+                .reduce((outer, inner) -> outer.contains(inner) ? outer : outer + ": " + inner)
+                .orElse(error.toString());
+    }
+
+    /** Closes the connection and fails its requests over. */
+    void closeConnection(String cause) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        retire(cause);
+        List.copyOf(exchanges.values()).forEach(exchange -> loseExchange(exchange.streamId, cause, true));
+        if (context != null) {
+            context.close();
+        }
+    }
+
+    /** Sends no more requests, and closes the connection after the last response. */
+    void retire(String cause) {
+        if (!retired) {
+            retired = true;
+            listener.onRetired(cause);
+            closeIfUnused();
+        }
+    }
+
+    private void closeIfUnused() {
+        if (retired && exchanges.isEmpty() && context == null) {
+            closed = true;
+        } else if (retired && exchanges.isEmpty()) {
+            getContext().executor().execute(() -> closeConnection("retired"));
+        }
+    }
+
+    /** Sends a request; {@code body} stays the caller's. */
+    void startExchange(Exchange exchange, Http2Headers headers, ByteBuf body) {
+        ChannelHandlerContext context = getContext();
+        int streamId = connection().local().incrementAndGetNextStreamId();
+        startWaiting();
+        exchange.streamId = streamId;
+        exchanges.put(streamId, exchange);
+        encoder().writeHeaders(context, streamId, headers, 0, !body.isReadable(), context.newPromise());
+        if (body.isReadable()) {
+            encoder().writeData(context, streamId, body.retainedSlice(), 0, true, context.newPromise());
+        }
+        if (streamId > MAX_STREAM_ID) {
+            retire("stream ids exhausted");
+        }
+        scheduleFlush();
+    }
+
+    void cancelExchange(Exchange exchange) {
+        if (exchanges.remove(exchange.streamId) != null) {
+            exchange.discardResponse();
+            cancelStream(exchange.streamId);
+        }
+    }
+
+    private void cancelStream(int streamId) {
+        resetStream(
+                getContext(), streamId, Http2Error.CANCEL.code(), getContext().newPromise());
+        scheduleFlush();
+    }
+
+    /** Does nothing while the previous ping is unanswered. */
+    void sendPing() {
+        if (established && !closed && !pingPending) {
+            startWaiting();
+            pingPending = true;
+            encoder()
+                    .writePing(
+                            getContext(), false, clock.getNanos(), getContext().newPromise());
+            scheduleFlush();
+        }
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            getContext().executor().execute(flushTask);
+        }
+    }
+
+    private void flushWrites() {
+        flushScheduled = false;
+        flush(getContext());
+    }
+
+    private void loseExchange(int streamId, String cause, boolean reachedGateway) {
+        Exchange exchange = exchanges.remove(streamId);
+        if (exchange != null) {
+            exchange.discardResponse();
+            exchange.onLost(cause, reachedGateway);
+        }
+    }
+
+    private void finishExchange(Exchange exchange) {
+        exchanges.remove(exchange.streamId);
+        if (connection().stream(exchange.streamId).state() == Http2Stream.State.OPEN) {
+            // Refused before the whole request was sent.
+            getContext().executor().execute(() -> cancelStream(exchange.streamId));
+        }
+        exchange.finishResponse();
+    }
+
+    private final class FrameListener extends Http2EventAdapter {
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            if (!established) {
+                established = true;
+                sendPing();
+                listener.onEstablished();
+            }
+        }
+
+        /** Follows a falling round trip at once and a rising one slowly, because a pause is not the network. */
+        @Override
+        public void onPingAckRead(ChannelHandlerContext context, long sentNanos) {
+            pingPending = false;
+            long sampleNanos = clock.getNanos() - sentNanos;
+            roundTripNanos =
+                    roundTripNanos == 0 ? sampleNanos : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 4);
+            listener.onPingAnswered(sampleNanos);
+        }
+
+        @Override
+        public int onDataRead(
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+            Exchange exchange = exchanges.get(streamId);
+            if (exchange != null && !exchange.readData(data)) {
+                cancelExchange(exchange);
+                exchange.onOverflow();
+            } else if (exchange != null && endOfStream) {
+                finishExchange(exchange);
+            }
+            return data.readableBytes() + padding;
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context,
+                int streamId,
+                Http2Headers headers,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean endOfStream) {
+            Exchange exchange = exchanges.get(streamId);
+            if (exchange != null) {
+                exchange.readHeaders(headers);
+                if (endOfStream) {
+                    finishExchange(exchange);
+                }
+            }
+        }
+
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+            loseExchange(
+                    streamId, "stream reset with code " + errorCode, errorCode != Http2Error.REFUSED_STREAM.code());
+        }
+
+        @Override
+        public void onGoAwayReceived(int lastStreamId, long errorCode, ByteBuf debugData) {
+            retire("the gateway sent GOAWAY");
+            for (Exchange exchange : List.copyOf(exchanges.values())) {
+                if (exchange.streamId > lastStreamId) {
+                    loseExchange(exchange.streamId, "GOAWAY", false);
+                }
+            }
+        }
+
+        @Override
+        public void onStreamClosed(Http2Stream stream) {
+            loseExchange(stream.id(), "stream closed without a whole response", true);
+            closeIfUnused();
+        }
+    }
+
+    private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<GatewayConnection, Builder> {
+        private final Listener listener;
+        private final Scheduler clock;
+
+        Builder(Listener listener, Scheduler clock) {
+            this.listener = listener;
+            this.clock = clock;
+        }
+
+        @Override
+        protected GatewayConnection build() {
+            Http2Connection connection = new DefaultHttp2Connection(false);
+            UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
+            distributor.minAllocationChunk(16 << 10);
+            connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
+            connection(connection);
+            initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES));
+            // The timeout differs in every request, so indexing it would evict the fields that repeat.
+            headerSensitivityDetector((name, value) -> WireHeaders.TIMEOUT.contentEquals(name));
+            encoderEnforceMaxRstFramesPerWindow(0, 0);
+            return super.build();
+        }
+
+        @Override
+        protected GatewayConnection build(
+                Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+            return new GatewayConnection(this, decoder, encoder, settings);
+        }
+    }
+}

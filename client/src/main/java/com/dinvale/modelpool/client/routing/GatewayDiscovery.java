@@ -1,0 +1,186 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateways that one lane connects to: the configured ones, and those that gateways name. A named one gets calls only
+ * once it has confirmed its identity, because its address may mean another server where the caller runs. Confined to the
+ * lane's event loop.
+ */
+final class GatewayDiscovery {
+    private static final AsciiString PATH = AsciiString.cached("/v2/gateways");
+    private static final int MAX_DIRECTORY_BYTES = 16 << 20;
+
+    private record Identity(String clusterId, String gatewayId) {}
+
+    private static final class Member {
+        final Gateway gateway;
+        /** Null for a configured address. */
+        final @Nullable Identity expected;
+
+        @Nullable
+        Identity reported;
+
+        /** Cancels the last poll if it is still in progress. */
+        @Nullable
+        Runnable cancelPoll;
+
+        Member(Gateway gateway, @Nullable Identity expected) {
+            this.gateway = gateway;
+            this.expected = expected;
+        }
+    }
+
+    private final Gateway.Context context;
+    private final GatewaySelector selector;
+    private final Map<Address, Member> members = new LinkedHashMap<>();
+    /** Apart from that of the calls, which must not be able to stop discovery. */
+    private final BufferBudget budget = new BufferBudget(MAX_DIRECTORY_BYTES);
+
+    GatewayDiscovery(Gateway.Context context, GatewaySelector selector) {
+        this.context = context;
+        this.selector = selector;
+    }
+
+    void addConfigured(Address address) {
+        if (!members.containsKey(address)) {
+            Gateway gateway = new Gateway(context, address);
+            members.put(address, new Member(gateway, null));
+            selector.addGateway(gateway);
+        }
+    }
+
+    /** Returns whether any connection awaits an answer. */
+    boolean checkSilence() {
+        boolean waiting = false;
+        for (Member member : members.values()) {
+            waiting |= member.gateway.checkSilence();
+        }
+        return waiting;
+    }
+
+    /** Asks every connected gateway for its readiness and for the others; with {@code onlyNew}, those yet to say. */
+    void pollGateways(boolean onlyNew) {
+        for (Member member : members.values()) {
+            if (onlyNew && (member.reported != null || member.cancelPoll != null)) {
+                continue;
+            }
+            if (member.cancelPoll != null) {
+                member.cancelPoll.run();
+                member.cancelPoll = null;
+            }
+            GatewayConnection connection = member.gateway.findConnection(0);
+            if (connection != null && !connection.isSilent()) {
+                Poll poll = new Poll(member);
+                member.cancelPoll = () -> connection.cancelExchange(poll);
+                connection.startExchange(
+                        poll, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+            }
+        }
+    }
+
+    private void applyDirectory(Member member, GatewayDirectory directory) {
+        member.gateway.setReady(directory.getReady());
+        if (directory.getClusterId().isEmpty()) {
+            return;
+        }
+        member.reported = new Identity(directory.getClusterId(), directory.getGatewayId());
+        if (member.expected != null && !member.expected.equals(member.reported)) {
+            selector.removeGateway(member.gateway);
+            return;
+        }
+        if (!selector.getGateways().contains(member.gateway)) {
+            selector.addGateway(member.gateway);
+        }
+        List.copyOf(members.values()).stream()
+                .filter(other -> isObsolete(other, directory))
+                .forEach(this::removeMember);
+        directory.getGrpcAddressesMap().forEach((gatewayId, text) -> {
+            Identity identity = new Identity(directory.getClusterId(), gatewayId);
+            if (!text.isEmpty() && members.values().stream().noneMatch(other -> serves(other, identity))) {
+                members.computeIfAbsent(
+                        Address.parseAddress(text), address -> new Member(new Gateway(context, address), identity));
+            }
+        });
+    }
+
+    private static boolean serves(Member member, Identity identity) {
+        return identity.equals(member.reported)
+                && (member.expected == null || member.expected.equals(identity))
+                && member.gateway.findConnection(0) != null;
+    }
+
+    /** Whether a named gateway is also reached by a configured address, or is neither in use nor named any more. */
+    private boolean isObsolete(Member member, GatewayDirectory directory) {
+        Identity identity = member.expected;
+        if (identity == null) {
+            return false;
+        }
+        if (members.values().stream().anyMatch(other -> other.expected == null && serves(other, identity))) {
+            return true;
+        }
+        String address = directory.getGrpcAddressesOrDefault(identity.gatewayId(), null);
+        boolean named = identity.clusterId().equals(directory.getClusterId())
+                && address != null
+                && (address.isEmpty()
+                        || address.equals(member.gateway.getAddress().toString()));
+        return !named && !serves(member, identity);
+    }
+
+    private void removeMember(Member member) {
+        members.remove(member.gateway.getAddress());
+        selector.removeGateway(member.gateway);
+        member.gateway.remove();
+        if (member.cancelPoll != null) {
+            member.cancelPoll.run();
+        }
+    }
+
+    void close() {
+        List.copyOf(members.values()).forEach(this::removeMember);
+    }
+
+    private final class Poll extends Exchange {
+        private final Member member;
+
+        Poll(Member member) {
+            super(budget, true);
+            this.member = member;
+        }
+
+        /** A server without the path, such as a proxy, is used as it is configured. */
+        @Override
+        void onResponse(GatewayResponse response) {
+            try {
+                if (HttpResponseStatus.OK
+                        .codeAsText()
+                        .contentEquals(response.headers().status())) {
+                    applyDirectory(member, GatewayDirectory.parseFrom(ByteBufUtil.getBytes(response.body())));
+                } else {
+                    member.gateway.setReady(true);
+                }
+            } catch (InvalidProtocolBufferException | InvalidInputException e) {
+                member.gateway.setReady(true);
+            } finally {
+                response.body().release();
+            }
+        }
+
+        @Override
+        void onLost(String cause, boolean reachedGateway) {
+            member.cancelPoll = null;
+        }
+    }
+}

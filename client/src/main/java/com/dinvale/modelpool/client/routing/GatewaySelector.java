@@ -1,0 +1,110 @@
+package com.dinvale.modelpool.client.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The gateways that one lane sends calls to. Confined to the lane's event loop. */
+final class GatewaySelector {
+    /** Suspected gateways are pinged in one of this many checks, at random, so that no period of theirs is missed. */
+    private static final int CHECKS_PER_PING = 6;
+
+    /** From best to worst. */
+    enum Condition {
+        HEALTHY,
+        /** Slower than the others, or silent on its other connection. */
+        SLOW,
+        REFUSING,
+        SILENT
+    }
+
+    record Selection(Gateway gateway, GatewayConnection connection, Condition condition) {}
+
+    private final SlownessDetector detector;
+    private final List<Gateway> gateways = new ArrayList<>();
+    private int nextIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+
+    GatewaySelector(SlownessDetector detector) {
+        this.detector = detector;
+    }
+
+    List<Gateway> getGateways() {
+        return gateways;
+    }
+
+    void addGateway(Gateway gateway) {
+        gateways.add(gateway);
+        detector.addGateway(gateway.getAddress(), System.nanoTime());
+    }
+
+    void removeGateway(Gateway gateway) {
+        if (gateways.remove(gateway)) {
+            detector.removeGateway(gateway.getAddress());
+        }
+    }
+
+    /** Selects in turn among the connected gateways in the best condition. */
+    @Nullable
+    Selection selectGateway(int bodyBytes, Predicate<Gateway> excluded) {
+        long nowNanos = System.nanoTime();
+        Selection best = null;
+        int startIndex = nextIndex;
+        for (int count = 1; count <= gateways.size(); count++) {
+            int index = (startIndex + count) % gateways.size();
+            Gateway gateway = gateways.get(index);
+            GatewayConnection connection = gateway.findConnection(bodyBytes);
+            if (connection == null || excluded.test(gateway)) {
+                continue;
+            }
+            Condition condition = getCondition(gateway, connection, nowNanos);
+            if (best == null || condition.compareTo(best.condition()) < 0) {
+                best = new Selection(gateway, connection, condition);
+                nextIndex = index;
+            }
+            if (condition == Condition.HEALTHY) {
+                break;
+            }
+        }
+        return best;
+    }
+
+    private Condition getCondition(Gateway gateway, GatewayConnection connection, long nowNanos) {
+        if (connection.isSilent()) {
+            return Condition.SILENT;
+        }
+        if (gateway.isRefusing(nowNanos)) {
+            return Condition.REFUSING;
+        }
+        return gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos)
+                ? Condition.SLOW
+                : Condition.HEALTHY;
+    }
+
+    boolean isConnecting() {
+        return gateways.stream().anyMatch(Gateway::isConnecting);
+    }
+
+    /** Pings the suspected gateways, and for comparison one more. */
+    void pingSuspects() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        if (random.nextInt(CHECKS_PER_PING) != 0) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        for (Gateway gateway : gateways) {
+            if (detector.isSuspected(gateway.getAddress(), nowNanos)) {
+                gateway.sendPing();
+                gateways.get(random.nextInt(gateways.size())).sendPing();
+            }
+        }
+    }
+
+    String describeGateways() {
+        return gateways.stream()
+                .map(gateway -> gateway.getAddress() + ": " + gateway.getLastError())
+                .collect(Collectors.joining("; "));
+    }
+}

@@ -1,0 +1,212 @@
+package com.dinvale.modelpool.client.routing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.Scheduler;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** One event loop with its own connections to every gateway, and its calls in progress. Confined to that loop. */
+final class Lane {
+    private static final long CHECK_PERIOD_NANOS = Thresholds.DEFAULT.checkPeriodNanos();
+    private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A model in use is described again after the time in which the pool applies a change. */
+    private static final long PROFILE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int MAX_MODEL_STATES = 10_000;
+
+    private final EventLoop loop;
+    private final RouterSettings settings;
+    private final Map<String, ModelProfile> profiles;
+    private final PauseAwareClock clock;
+    private final SlownessDetector detector = new SlownessDetector();
+    private final GatewaySelector selector = new GatewaySelector(detector);
+    private final GatewayDiscovery discovery;
+    private final RoutedCall.Context callContext;
+    private final LinkedHashMap<String, ModelState> modelStates = new LinkedHashMap<>(16, 0.75f, true);
+    private final Set<RoutedCall> calls = new LinkedHashSet<>();
+    private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
+    private final Runnable checkTask = this::checkProgress;
+    private boolean checkScheduled;
+    private boolean closed;
+
+    /** {@code profiles} is thread-safe, and shared with the other lanes. May be called from any thread. */
+    Lane(EventLoop loop, RouterSettings settings, Map<String, ModelProfile> profiles, RouterCounters counters) {
+        this.loop = loop;
+        this.settings = settings;
+        this.profiles = profiles;
+        clock = new PauseAwareClock(new LoopScheduler(loop), CHECK_PERIOD_NANOS);
+        // The checks read the clock whenever anything is measured, so an idle lane need not wake up for it.
+        clock.close();
+        discovery = new GatewayDiscovery(
+                new Gateway.Context(
+                        loop, clock, settings.connector(), detector, () -> loop.execute(this::onConnectionChanged)),
+                selector);
+        callContext = new RoutedCall.Context(loop, clock, settings, selector, detector, counters, calls::remove);
+    }
+
+    void start() {
+        settings.addresses().forEach(discovery::addConfigured);
+        if (settings.discovery()) {
+            loop.scheduleWithFixedDelay(
+                    () -> {
+                        discovery.pollGateways(/* onlyNew= */ false);
+                        scheduleCheck();
+                    },
+                    POLL_PERIOD_NANOS,
+                    POLL_PERIOD_NANOS,
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** May be called from any thread. */
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Completes when the first gateway has answered, or all have failed. May be called from any thread. */
+    CompletableFuture<Void> getFirstConnection() {
+        return firstConnection;
+    }
+
+    GatewayCounts countGateways() {
+        long nowNanos = System.nanoTime();
+        List<Gateway> ready =
+                selector.getGateways().stream().filter(Gateway::isReady).toList();
+        long avoidedCount = ready.stream()
+                .filter(gateway -> gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos))
+                .count();
+        return new GatewayCounts(ready.size(), (int) avoidedCount, detector.getAvoidanceCount());
+    }
+
+    private void onConnectionChanged() {
+        if (closed) {
+            return;
+        }
+        if (!selector.isConnecting() || selector.getGateways().stream().anyMatch(Gateway::isReady)) {
+            firstConnection.complete(null);
+        }
+        if (settings.discovery()) {
+            discovery.pollGateways(/* onlyNew= */ true);
+        }
+        checkCalls();
+        scheduleCheck();
+    }
+
+    RoutedCall startCall(GatewayRequest request, ReplyListener listener) {
+        if (modelStates.size() > MAX_MODEL_STATES) {
+            modelStates.pollFirstEntry();
+        }
+        ModelState model = modelStates.computeIfAbsent(
+                request.modelName(), name -> new ModelState(profiles.getOrDefault(name, ModelProfile.UNKNOWN)));
+        RoutedCall call = new RoutedCall(callContext, request, model, listener);
+        if (closed) {
+            call.endWithoutResult("the caller is closed");
+            return call;
+        }
+        if (request.isInference() && System.nanoTime() - model.nextProfileNanos >= 0) {
+            requestProfile(request, model);
+        }
+        calls.add(call);
+        call.start();
+        scheduleCheck();
+        return call;
+    }
+
+    /** Asks for the model's profile with the key of {@code cause}, since the lane has none of its own. */
+    private void requestProfile(GatewayRequest cause, ModelState model) {
+        long nowNanos = System.nanoTime();
+        model.nextProfileNanos = nowNanos + POLL_PERIOD_NANOS;
+        String name = cause.modelName();
+        int keyIndex = cause.fields().indexOf(HttpHeaderNames.AUTHORIZATION);
+        GatewayRequest request = new GatewayRequest(
+                "",
+                HttpMethod.GET.asciiName(),
+                AsciiString.of("/v2/models/" + URLEncoder.encode(name, UTF_8) + "/ready"),
+                keyIndex % 2 == 0 ? cause.fields().subList(keyIndex, keyIndex + 2) : List.of(),
+                Unpooled.EMPTY_BUFFER,
+                nowNanos,
+                POLL_PERIOD_NANOS);
+        startCall(request, new ReplyListener() {
+            @Override
+            public void onResponse(GatewayResponse response) {
+                response.body().release();
+                ModelProfile profile = ModelProfile.findProfile(response.headers());
+                Failure failure = WireHeaders.findFailure(response.headers());
+                if (profile != null) {
+                    profiles.put(name, profile);
+                    model.profile = profile;
+                    model.fallback = profile.fallback();
+                    model.nextProfileNanos = nowNanos + PROFILE_LIFETIME_NANOS;
+                } else if (failure != null && failure.reason() == Reason.UNKNOWN_MODEL) {
+                    profiles.remove(name);
+                }
+            }
+
+            // A later call asks again.
+            @Override
+            public void onFailure(Failure failure) {}
+        });
+    }
+
+    private void scheduleCheck() {
+        if (!checkScheduled && !closed) {
+            checkScheduled = true;
+            loop.schedule(checkTask, CHECK_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void checkProgress() {
+        checkScheduled = false;
+        if (!calls.isEmpty()) {
+            selector.pingSuspects();
+        }
+        boolean waiting = discovery.checkSilence();
+        checkCalls();
+        if (waiting || !calls.isEmpty()) {
+            scheduleCheck();
+        }
+    }
+
+    private void checkCalls() {
+        long nowNanos = System.nanoTime();
+        long clockNanos = clock.getNanos();
+        for (RoutedCall call : calls.toArray(new RoutedCall[0])) {
+            call.checkProgress(nowNanos, clockNanos);
+        }
+    }
+
+    void close() {
+        closed = true;
+        List.copyOf(calls).forEach(call -> call.endWithoutResult("the caller is closed"));
+        discovery.close();
+    }
+
+    private record LoopScheduler(EventLoop loop) implements Scheduler {
+        @Override
+        public long getNanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public Timer schedule(long delayNanos, Runnable task) {
+            Future<?> future = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+            return () -> future.cancel(false);
+        }
+    }
+}

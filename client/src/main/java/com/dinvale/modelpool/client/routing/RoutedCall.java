@@ -1,0 +1,349 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.client.routing.GatewaySelector.Condition;
+import com.dinvale.modelpool.client.routing.GatewaySelector.Selection;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One call with its attempts, and the single transition that ends it. Confined to the event loop of its lane. */
+final class RoutedCall {
+    private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
+    private static final AsciiString ONE = AsciiString.cached("1");
+    private static final Set<String> INTERMEDIARY_STATUSES = Set.of("502", "503", "504");
+
+    /** What the calls of a lane share. */
+    record Context(
+            EventLoop loop,
+            Scheduler clock,
+            RouterSettings settings,
+            GatewaySelector selector,
+            SlownessDetector detector,
+            RouterCounters counters,
+            Consumer<RoutedCall> onEnd) {}
+
+    private final Context context;
+    private final GatewayRequest request;
+    private final ModelState model;
+    private final ReplyListener listener;
+    private final List<Attempt> attempts = new ArrayList<>(1);
+    private final List<Gateway> refusingGateways = new ArrayList<>(0);
+    private @Nullable Future<?> deadlineTimer;
+    private @Nullable Failure lastFailure;
+    private long nextAttemptNanos;
+    private int attemptCount;
+    private boolean possiblyExecuted;
+    private boolean ended;
+
+    RoutedCall(Context context, GatewayRequest request, ModelState model, ReplyListener listener) {
+        this.context = context;
+        this.request = request;
+        this.model = model;
+        this.listener = listener;
+        nextAttemptNanos = request.startNanos();
+    }
+
+    /** May change while the call runs, when a gateway describes the model. */
+    private long getTimeoutNanos() {
+        ModelProfile profile = model.profile;
+        boolean enforced = context.settings().enforceModelDeadlines() && profile.isKnown();
+        return enforced || request.timeoutNanos() == GatewayRequest.NO_TIMEOUT
+                ? Math.min(request.timeoutNanos(), profile.deadlineNanos())
+                : request.timeoutNanos();
+    }
+
+    private long getRemainingNanos() {
+        return getTimeoutNanos() - (System.nanoTime() - request.startNanos());
+    }
+
+    void start() {
+        model.failoverBudget.recordCall();
+        model.overloadBudget.recordCall();
+        if (request.isInference()) {
+            context.counters().calls.increment();
+        }
+        checkProgress(System.nanoTime(), context.clock().getNanos());
+    }
+
+    /** Runs once per check period. Most calls end long before their deadline, so its timer starts only near it. */
+    void checkProgress(long nowNanos, long clockNanos) {
+        if (ended) {
+            return;
+        }
+        long remainingNanos = getTimeoutNanos() - (nowNanos - request.startNanos());
+        if (deadlineTimer == null && remainingNanos < 2 * THRESHOLDS.checkPeriodNanos()) {
+            deadlineTimer = context.loop().schedule(this::checkDeadline, remainingNanos, TimeUnit.NANOSECONDS);
+        }
+        boolean stalled = true;
+        for (int index = 0; index < attempts.size(); index++) {
+            stalled &= attempts.get(index).checkStalled(nowNanos, clockNanos);
+        }
+        if (!stalled || remainingNanos <= 0 || nowNanos - nextAttemptNanos < 0) {
+            return;
+        }
+        if (attempts.isEmpty()) {
+            sendOrWait();
+            return;
+        }
+        // The stalled attempts stay, so a wrong suspicion costs a duplicate and no latency.
+        Selection selection = selectGateway();
+        if (selection != null
+                && selection.condition().compareTo(Condition.SLOW) <= 0
+                && mayRetry(model.failoverBudget)) {
+            sendAttempt(selection);
+        }
+    }
+
+    private void checkDeadline() {
+        deadlineTimer = null;
+        if (getRemainingNanos() <= 0) {
+            endWithoutResult("no reply within " + TimeUnit.NANOSECONDS.toMillis(getTimeoutNanos()) + " ms");
+        }
+    }
+
+    private @Nullable Selection selectGateway() {
+        return context.selector().selectGateway(request.body().readableBytes(), this::hasTried);
+    }
+
+    private boolean hasTried(Gateway gateway) {
+        for (int index = 0; index < attempts.size(); index++) {
+            if (attempts.get(index).gateway.equals(gateway)) {
+                return true;
+            }
+        }
+        return refusingGateways.contains(gateway);
+    }
+
+    /** Without a gateway, waits for a connection that is being established, or ends the call. */
+    private void sendOrWait() {
+        Selection selection = selectGateway();
+        if (selection != null) {
+            sendAttempt(selection);
+        } else if (!context.selector().isConnecting()) {
+            endWithoutResult("no gateway is available: " + context.selector().describeGateways());
+        }
+    }
+
+    private void sendAttempt(Selection selection) {
+        boolean duplicate = possiblyExecuted || !attempts.isEmpty();
+        List<AsciiString> fields = new ArrayList<>(request.fields().size() + 4);
+        fields.addAll(request.fields());
+        // The gateway applies the model's deadline itself, and may know a newer one. Only a retry has less time.
+        long timeoutNanos = attemptCount > 0 && model.profile.isKnown() ? getTimeoutNanos() : request.timeoutNanos();
+        if (timeoutNanos != GatewayRequest.NO_TIMEOUT) {
+            fields.add(WireHeaders.TIMEOUT);
+            fields.add(WireHeaders.formatTimeout(timeoutNanos - (System.nanoTime() - request.startNanos())));
+        }
+        if (duplicate) {
+            fields.add(WireHeaders.DUPLICATE);
+            fields.add(ONE);
+        }
+        if (request.isInference()) {
+            context.counters().attempts.increment();
+            context.counters().duplicates.add(duplicate ? 1 : 0);
+        }
+        attemptCount++;
+        Attempt attempt = new Attempt(selection);
+        attempts.add(attempt);
+        Http2Headers headers =
+                attempt.gateway.createHeaders(request.method(), request.path(), fields.toArray(new AsciiString[0]));
+        attempt.connection.startExchange(attempt, headers, request.body());
+    }
+
+    private boolean mayRetry(RetryBudget budget) {
+        return attemptCount < THRESHOLDS.maxAttempts() && budget.tryAcquire();
+    }
+
+    private void handleFailure(Attempt attempt, GatewayResponse response, Failure failure) {
+        model.fallback = failure.fallback().isEmpty() ? model.fallback : failure.fallback();
+        lastFailure = failure;
+        boolean overload = failure.reason().getOutcome() == Outcome.OVERLOAD;
+        boolean gatewayRefused = failure.reason() == Reason.DRAINING || failure.reason() == Reason.POLICY_STALE;
+        possiblyExecuted |= !overload;
+        if (gatewayRefused) {
+            attempt.gateway.applyPushback(failure);
+        }
+        refusingGateways.add(attempt.gateway);
+        long pushbackNanos = TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
+        if (!attempts.isEmpty()) {
+            response.body().release();
+            nextAttemptNanos = System.nanoTime() + (gatewayRefused ? 0 : getSilenceLimitNanos());
+            return;
+        }
+        // A refusal by one gateway executed nothing and costs the pool nothing, so passing it on needs no budget.
+        Selection selection = gatewayRefused && attemptCount < THRESHOLDS.maxAttempts() ? selectGateway() : null;
+        if (selection != null && (selection.condition() != Condition.REFUSING || mayRetry(model.failoverBudget))) {
+            response.body().release();
+            sendAttempt(selection);
+        } else if (overload
+                && context.settings().retryOverloads()
+                && getRemainingNanos() - pushbackNanos > getTimeoutNanos() / 2
+                && mayRetry(model.overloadBudget)) {
+            response.body().release();
+            refusingGateways.clear();
+            nextAttemptNanos = System.nanoTime() + pushbackNanos;
+        } else if (overload && possiblyExecuted) {
+            // An overload promises that the request was never executed.
+            response.body().release();
+            endWithoutResult("an attempt was lost, and its retry was refused with " + failure.message());
+        } else {
+            endWithResponse(response);
+        }
+    }
+
+    private void handleLoss(Attempt attempt, String cause, boolean reachedGateway) {
+        possiblyExecuted |= reachedGateway;
+        if (!attempts.isEmpty()) {
+            return;
+        }
+        if (reachedGateway ? mayRetry(model.failoverBudget) : attemptCount < THRESHOLDS.maxAttempts()) {
+            nextAttemptNanos = System.nanoTime();
+            sendOrWait();
+        } else {
+            endWithoutResult("gateway " + attempt.gateway.getAddress() + ": " + cause + ", and no retry is left");
+        }
+    }
+
+    private long getSilenceLimitNanos() {
+        return Math.clamp(
+                getTimeoutNanos() / THRESHOLDS.silenceDivisor(),
+                THRESHOLDS.minSilenceNanos(),
+                THRESHOLDS.maxSilenceNanos());
+    }
+
+    private void endWithResponse(GatewayResponse response) {
+        cancel();
+        listener.onResponse(response);
+    }
+
+    void endWithoutResult(String cause) {
+        if (ended) {
+            return;
+        }
+        possiblyExecuted |= !attempts.isEmpty();
+        Reason reason = possiblyExecuted || getRemainingNanos() <= 0 ? Reason.DEADLINE : Reason.NO_CAPACITY;
+        cancel();
+        if (request.isInference()) {
+            context.counters().ownReplies.increment();
+        }
+        listener.onFailure(
+                lastFailure != null && !possiblyExecuted
+                        ? lastFailure
+                        : createFailure(reason, request.modelName(), model.fallback, cause));
+    }
+
+    static Failure createFailure(Reason reason, String modelName, String fallback, String detail) {
+        return new Failure(
+                reason,
+                reason + ": " + (modelName.isEmpty() ? "" : "model '" + modelName + "': ") + detail,
+                fallback,
+                reason.getOutcome() == Outcome.OVERLOAD
+                        ? ThreadLocalRandom.current().nextInt(50, 150)
+                        : 0);
+    }
+
+    /** Ends the call without a callback, and cancels its attempts. */
+    void cancel() {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        if (deadlineTimer != null) {
+            deadlineTimer.cancel(false);
+        }
+        for (int index = 0; index < attempts.size(); index++) {
+            attempts.get(index).connection.cancelExchange(attempts.get(index));
+        }
+        attempts.clear();
+        request.body().release();
+        context.onEnd().accept(this);
+    }
+
+    private final class Attempt extends Exchange {
+        final Gateway gateway;
+        final GatewayConnection connection;
+        private final long startClockNanos = context.clock().getNanos();
+        private boolean sampled = !request.isInference();
+
+        Attempt(Selection selection) {
+            super(context.settings().budget(), model.profile.critical());
+            gateway = selection.gateway();
+            connection = selection.connection();
+        }
+
+        /**
+         * Returns whether the gateway is to blame for the wait. Being overdue is not enough, because a request that is
+         * slow by itself would be slow elsewhere too.
+         */
+        boolean checkStalled(long nowNanos, long clockNanos) {
+            long ageNanos = clockNanos - startClockNanos;
+            if (model.latencies.isOverdue(ageNanos)) {
+                recordSample(ageNanos);
+                if (ageNanos >= getSilenceLimitNanos()
+                        && context.detector().isAvoided(gateway.getAddress(), nowNanos)) {
+                    return true;
+                }
+            }
+            return connection.isSilent() && connection.getSilenceNanos() >= getSilenceLimitNanos();
+        }
+
+        private void recordSample(long latencyNanos) {
+            if (!sampled) {
+                sampled = true;
+                context.detector().recordCall(gateway.getAddress(), model.latencies, latencyNanos, System.nanoTime());
+            }
+        }
+
+        @Override
+        void onResponse(GatewayResponse response) {
+            attempts.remove(this);
+            Failure failure = WireHeaders.findFailure(response.getLastHeaders());
+            if (failure != null && failure.reason().getOutcome() != Outcome.INVALID) {
+                if (failure.reason().getOutcome() == Outcome.FALLBACK) {
+                    recordSample(getTimeoutNanos());
+                }
+                handleFailure(this, response, failure);
+            } else if (failure != null || !request.isInference()) {
+                endWithResponse(response);
+            } else if (isFromIntermediary(response)) {
+                response.body().release();
+                handleLoss(this, "HTTP status " + response.headers().status() + " without a reason", true);
+            } else {
+                long latencyNanos = context.clock().getNanos() - startClockNanos;
+                recordSample(latencyNanos);
+                model.latencies.recordResult(latencyNanos);
+                endWithResponse(response);
+            }
+        }
+
+        /** Whether a load balancer says that it has lost or found no gateway. */
+        private static boolean isFromIntermediary(GatewayResponse response) {
+            return INTERMEDIARY_STATUSES.contains(
+                            String.valueOf(response.headers().status()))
+                    || response.getLastHeaders().contains(WireHeaders.STATUS, "14");
+        }
+
+        @Override
+        void onLost(String cause, boolean reachedGateway) {
+            attempts.remove(this);
+            handleLoss(this, cause, reachedGateway);
+        }
+
+        @Override
+        void onOverflow() {
+            endWithoutResult(context.settings().budget().describeExhaustion());
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package com.dinvale.modelpool.client.routing;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** Totals over the inference calls of a {@link GatewayRouter}. Thread-safe. */
+public final class RouterCounters {
+    public final LongAdder calls = new LongAdder();
+    public final LongAdder attempts = new LongAdder();
+    /** Attempts for a request that another gateway may have admitted. */
+    public final LongAdder duplicates = new LongAdder();
+    /** Calls that ended without a reply from a gateway. */
+    public final LongAdder ownReplies = new LongAdder();
+}

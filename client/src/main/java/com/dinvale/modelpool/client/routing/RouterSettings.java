@@ -1,0 +1,19 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Address;
+import java.util.List;
+
+/**
+ * How a {@link GatewayRouter} reaches the gateways and ends calls.
+ *
+ * @param discovery whether gateways beyond {@code addresses} are found and used
+ * @param retryOverloads whether an overload is retried after its pushback, if half of the timeout remains
+ * @param enforceModelDeadlines whether a model's deadline shortens a request's timeout; otherwise each request has one
+ */
+public record RouterSettings(
+        List<Address> addresses,
+        Connector connector,
+        BufferBudget budget,
+        boolean discovery,
+        boolean retryOverloads,
+        boolean enforceModelDeadlines) {}

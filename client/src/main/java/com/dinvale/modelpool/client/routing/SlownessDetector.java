@@ -1,0 +1,142 @@
+package com.dinvale.modelpool.client.routing;
+
+import com.dinvale.modelpool.api.Address;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the gateways that are slower than the others, as this caller sees them. Each latency is compared with the last
+ * one of its series at another gateway, and a cumulative sum (CUSUM) collects the differences. Between equal gateways
+ * these cancel out whatever their distribution, so neither a slow model nor an overload of the pool counts against one.
+ */
+final class SlownessDetector {
+    private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
+
+    private static final class Evidence {
+        final Address gateway;
+        double callUnits;
+        /** Apart from the calls, because prompt pings do not refute slow calls. */
+        double pingUnits;
+
+        long suspicionEndNanos;
+        long avoidanceEndNanos;
+        long avoidanceNanos;
+        long lastSlowNanos;
+
+        Evidence(Address gateway, long nowNanos) {
+            this.gateway = gateway;
+            suspicionEndNanos = nowNanos;
+            avoidanceEndNanos = nowNanos;
+        }
+
+        boolean isAvoided(long nowNanos) {
+            return nowNanos - avoidanceEndNanos < 0;
+        }
+    }
+
+    private final Map<Address, Evidence> evidenceByGateway = new HashMap<>();
+    private final List<Evidence> rotation = new ArrayList<>();
+    private final LatencySeries pings = new LatencySeries();
+    private int referenceIndex;
+    private long avoidanceCount;
+
+    void addGateway(Address gateway, long nowNanos) {
+        Evidence evidence = new Evidence(gateway, nowNanos);
+        evidenceByGateway.put(gateway, evidence);
+        rotation.add(evidence);
+    }
+
+    void removeGateway(Address gateway) {
+        rotation.remove(evidenceByGateway.remove(gateway));
+    }
+
+    boolean isAvoided(Address gateway, long nowNanos) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        return evidence != null && evidence.isAvoided(nowNanos);
+    }
+
+    /** Whether pings should test the gateway, because calls may be too rare to do so. */
+    boolean isSuspected(Address gateway, long nowNanos) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        return evidence != null && (nowNanos - evidence.suspicionEndNanos < 0 || evidence.isAvoided(nowNanos));
+    }
+
+    long getAvoidanceCount() {
+        return avoidanceCount;
+    }
+
+    void recordCall(Address gateway, LatencySeries series, long latencyNanos, long nowNanos) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        if (evidence != null) {
+            evidence.callUnits = addSample(evidence, evidence.callUnits, series, latencyNanos, nowNanos);
+        }
+    }
+
+    void recordPing(Address gateway, long latencyNanos, long nowNanos) {
+        Evidence evidence = evidenceByGateway.get(gateway);
+        if (evidence != null) {
+            evidence.pingUnits = addSample(evidence, evidence.pingUnits, pings, latencyNanos, nowNanos);
+        }
+    }
+
+    /** Returns the sum that follows {@code units}. */
+    private double addSample(Evidence evidence, double units, LatencySeries series, long latencyNanos, long nowNanos) {
+        LatencySeries.Recent reference = findReference(evidence.gateway, series, nowNanos);
+        series.recordSample(evidence.gateway, latencyNanos);
+        if (reference == null) {
+            return units;
+        }
+        double unitNanos =
+                Math.max(THRESHOLDS.computeMinUnitNanos((double) reference.lastNanos), 2 * reference.jitterNanos);
+        double sampleUnits = Math.clamp(
+                (latencyNanos - reference.lastNanos) / unitNanos,
+                -THRESHOLDS.maxSampleUnits(),
+                THRESHOLDS.maxSampleUnits());
+        if (sampleUnits > 1) {
+            evidence.suspicionEndNanos = nowNanos + THRESHOLDS.minAvoidanceNanos() / 2;
+        }
+        double sum = Math.max(0, units + sampleUnits - THRESHOLDS.toleratedUnits());
+        if (sum < THRESHOLDS.slowUnits()) {
+            return sum;
+        }
+        avoidGateway(evidence, nowNanos);
+        // Two slow samples after its return suffice to avoid the gateway again.
+        return THRESHOLDS.slowUnits() - 2 * (THRESHOLDS.maxSampleUnits() - THRESHOLDS.toleratedUnits());
+    }
+
+    private LatencySeries.@Nullable Recent findReference(Address gateway, LatencySeries series, long nowNanos) {
+        for (int count = 0; count < rotation.size(); count++) {
+            referenceIndex = (referenceIndex + 1) % rotation.size();
+            Evidence other = rotation.get(referenceIndex);
+            LatencySeries.Recent recent = series.findRecent(other.gateway);
+            if (recent != null && !other.gateway.equals(gateway) && !other.isAvoided(nowNanos)) {
+                return recent;
+            }
+        }
+        return null;
+    }
+
+    /** At most half of the gateways are avoided: those with the newest evidence. */
+    private void avoidGateway(Evidence evidence, long nowNanos) {
+        evidence.lastSlowNanos = nowNanos;
+        if (evidence.isAvoided(nowNanos)) {
+            evidence.avoidanceEndNanos =
+                    nowNanos + Math.max(evidence.avoidanceEndNanos - nowNanos, THRESHOLDS.minAvoidanceNanos());
+            return;
+        }
+        avoidanceCount++;
+        evidence.avoidanceNanos = nowNanos - evidence.avoidanceEndNanos < evidence.avoidanceNanos
+                ? Math.min(2 * evidence.avoidanceNanos, THRESHOLDS.maxAvoidanceNanos())
+                : THRESHOLDS.minAvoidanceNanos();
+        evidence.avoidanceEndNanos = nowNanos + evidence.avoidanceNanos;
+        rotation.stream()
+                .filter(other -> other.isAvoided(nowNanos))
+                .sorted(Comparator.comparingLong(other -> nowNanos - other.lastSlowNanos))
+                .skip(rotation.size() / 2)
+                .forEach(other -> other.avoidanceEndNanos = nowNanos);
+    }
+}

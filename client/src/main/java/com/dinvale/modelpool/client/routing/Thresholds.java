@@ -1,0 +1,61 @@
+package com.dinvale.modelpool.client.routing;
+
+import java.time.Duration;
+
+/**
+ * When a caller gives up on a gateway. journal/gateway-selection.md has the measurements.
+ *
+ * @param checkPeriodNanos how often calls and connections are examined while any is waiting
+ * @param pingAfterNanos the silence after which a connection with requests is pinged; a busy one never is
+ * @param minSilenceNanos the silence, beyond four round trips, after which a connection gets no new calls and calls
+ *     with the shortest timeouts are hedged; above a gateway's collection pauses
+ * @param maxSilenceNanos the silence after which calls with the longest timeouts are hedged too
+ * @param silenceDivisor between those two, a call is hedged after its timeout divided by this, so that a short pause
+ *     does not duplicate bulk requests
+ * @param closeAfterNanos the silence after which a connection is replaced, because TCP may be in a long backoff
+ * @param maxAttempts the most attempts of one call
+ * @param minUnitNanos the least latency difference that counts as one unit of evidence for slowness; half of it is
+ *     tolerated for good, which covers the distance between zones
+ * @param minUnitShare the same as a share of the other gateway's latency
+ * @param maxSampleUnits the most evidence from one sample, so that single slow requests prove nothing
+ * @param toleratedUnits subtracted from each sample, so that the evidence against an equal gateway stays near zero
+ * @param slowUnits the evidence at which a gateway is avoided
+ * @param minAvoidanceNanos how long a gateway is first avoided; doubled whenever it is still slow on its return
+ * @param maxAvoidanceNanos the limit of that doubling
+ */
+record Thresholds(
+        long checkPeriodNanos,
+        long pingAfterNanos,
+        long minSilenceNanos,
+        long maxSilenceNanos,
+        int silenceDivisor,
+        long closeAfterNanos,
+        int maxAttempts,
+        long minUnitNanos,
+        double minUnitShare,
+        double maxSampleUnits,
+        double toleratedUnits,
+        double slowUnits,
+        long minAvoidanceNanos,
+        long maxAvoidanceNanos) {
+    static final Thresholds DEFAULT = new Thresholds(
+            /* checkPeriodNanos= */ Duration.ofMillis(5).toNanos(),
+            /* pingAfterNanos= */ Duration.ofMillis(10).toNanos(),
+            /* minSilenceNanos= */ Duration.ofMillis(25).toNanos(),
+            /* maxSilenceNanos= */ Duration.ofMillis(250).toNanos(),
+            /* silenceDivisor= */ 8,
+            /* closeAfterNanos= */ Duration.ofSeconds(3).toNanos(),
+            /* maxAttempts= */ 4,
+            /* minUnitNanos= */ Duration.ofMillis(6).toNanos(),
+            /* minUnitShare= */ 0.25,
+            /* maxSampleUnits= */ 3,
+            /* toleratedUnits= */ 0.5,
+            /* slowUnits= */ 12,
+            /* minAvoidanceNanos= */ Duration.ofSeconds(2).toNanos(),
+            /* maxAvoidanceNanos= */ Duration.ofSeconds(16).toNanos());
+
+    /** Returns the smallest unit of evidence beside a latency of {@code referenceNanos}. */
+    double computeMinUnitNanos(double referenceNanos) {
+        return Math.max((double) minUnitNanos, minUnitShare * referenceNanos);
+    }
+}

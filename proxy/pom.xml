@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.dinvale.modelpool</groupId>
+    <artifactId>modelpool</artifactId>
+    <version>0.2.1</version>
+  </parent>
+  <artifactId>modelpool-proxy</artifactId>
+  <description>The proxy that runs beside clients</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

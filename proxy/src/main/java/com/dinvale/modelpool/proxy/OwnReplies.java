@@ -1,0 +1,81 @@
+package com.dinvale.modelpool.proxy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.client.routing.WireHeaders;
+import com.dinvale.modelpool.transport.http.HttpReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.HttpConversionUtil;
+import java.util.HexFormat;
+
+/** Encodes the replies that the proxy gives itself, as a gateway would. */
+final class OwnReplies {
+    static final String GRPC_CONTENT_TYPE = "application/grpc";
+
+    private OwnReplies() {}
+
+    static GatewayResponse encodeFailure(Failure failure, boolean grpc) {
+        Reason reason = failure.reason();
+        GatewayResponse response = grpc
+                ? encodeGrpcStatus(reason.getGrpcStatus(), failure.message())
+                : convertResponse(HttpReply.createError(reason.getHttpStatus(), failure.message()));
+        Http2Headers headers = response.headers()
+                .set(Outcome.OUTCOME_HEADER, reason.getOutcome().getHeaderValue())
+                .set(Outcome.REASON_HEADER, reason.name());
+        if (!failure.fallback().isEmpty()) {
+            headers.set(Outcome.FALLBACK_HEADER, encodeText(failure.fallback()));
+        }
+        if (reason.getOutcome() == Outcome.OVERLOAD && grpc) {
+            headers.setInt(WireHeaders.PUSHBACK, failure.retryAfterMillis());
+        } else if (reason.getOutcome() == Outcome.OVERLOAD) {
+            headers.setInt(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(failure.retryAfterMillis(), 1000)));
+        } else if (reason == Reason.UNAUTHENTICATED && !grpc) {
+            headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        return response;
+    }
+
+    static GatewayResponse encodeGrpcStatus(int status, String message) {
+        Http2Headers headers =
+                createGrpcHeaders().setInt(WireHeaders.STATUS, status).set(WireHeaders.MESSAGE, encodeText(message));
+        return new GatewayResponse(headers, Unpooled.EMPTY_BUFFER, null);
+    }
+
+    /** Encodes a message whose only field, number 1, has a {@code value} below 128. */
+    static GatewayResponse encodeGrpcValue(int value) {
+        ByteBuf message =
+                Unpooled.buffer().writeByte(0).writeInt(2).writeByte(1 << 3).writeByte(value);
+        return new GatewayResponse(
+                createGrpcHeaders(), message, new DefaultHttp2Headers().setInt(WireHeaders.STATUS, 0));
+    }
+
+    private static Http2Headers createGrpcHeaders() {
+        return new DefaultHttp2Headers().status("200").set(HttpHeaderNames.CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    }
+
+    static GatewayResponse convertResponse(FullHttpResponse response) {
+        return new GatewayResponse(HttpConversionUtil.toHttp2Headers(response, false), response.content(), null);
+    }
+
+    /** Percent-encodes what a header value cannot hold. */
+    private static String encodeText(String text) {
+        StringBuilder encoded = new StringBuilder(text.length());
+        for (byte next : text.strip().getBytes(UTF_8)) {
+            if (next >= ' ' && next <= '~' && next != '%') {
+                encoded.append((char) next);
+            } else {
+                encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(next));
+            }
+        }
+        return encoded.toString();
+    }
+}

@@ -1,0 +1,167 @@
+package com.dinvale.modelpool.proxy;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.client.ModelPoolClient;
+import com.dinvale.modelpool.client.routing.BufferBudget;
+import com.dinvale.modelpool.client.routing.Connector;
+import com.dinvale.modelpool.client.routing.GatewayRouter;
+import com.dinvale.modelpool.client.routing.RouterSettings;
+import com.dinvale.modelpool.client.routing.TlsContexts;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.RunningNode;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The inference protocol in front of a {@link GatewayRouter}. One thread accepts connections and runs their handshakes;
+ * each then moves to the thread of critical models or to that of the others.
+ */
+public final class ProxyNode implements RunningNode {
+    private static final Logger LOG = LoggerFactory.getLogger(ProxyNode.class);
+    private static final int MAX_CONNECTIONS_PER_PORT = 8192;
+    private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
+    /** Requests that were sent before the caller saw the drain arrive within this time. */
+    private static final Duration DRAIN_GRACE = Duration.ofMillis(500);
+
+    private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(10);
+
+    private final ProxySettings settings;
+    private final List<NodeLoop> loops;
+    private final NodeLoop acceptLoop;
+    private final ProxyContext context;
+    private final Set<CallerConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Transport.Listener httpListener;
+    private final Transport.Listener grpcListener;
+    private volatile boolean draining;
+
+    /** Returns once the proxy listens on both ports, which it opens only after its warm-up. */
+    public static ProxyNode start(ProxySettings settings) {
+        List<NodeLoop> loops =
+                List.of(new NodeLoop("proxy-accept"), new NodeLoop("proxy-critical"), new NodeLoop("proxy-shared"));
+        try {
+            return new ProxyNode(settings, loops);
+        } catch (RuntimeException e) {
+            loops.forEach(NodeLoop::close);
+            throw e;
+        }
+    }
+
+    private ProxyNode(ProxySettings settings, List<NodeLoop> loops) {
+        this.settings = settings;
+        this.loops = loops;
+        acceptLoop = loops.getFirst();
+        InetSocketAddress listenAddress =
+                new InetSocketAddress(settings.grpcAddress().host(), 0);
+        settings.security().checkListener(listenAddress);
+        BufferBudget budget = new BufferBudget(settings.bufferLimitBytes());
+        Path authorityFile = settings.authorityFile();
+        GatewayRouter router = new GatewayRouter(
+                new RouterSettings(
+                        settings.gatewayAddresses(),
+                        new Connector(
+                                EpollSocketChannel.class,
+                                authorityFile == null ? null : TlsContexts.trustAuthorityFile(authorityFile)),
+                        budget,
+                        settings.discovery(),
+                        /* retryOverloads= */ false,
+                        /* enforceModelDeadlines= */ true),
+                loops.get(1).getEventLoop(),
+                loops.get(2).getEventLoop());
+        context = new ProxyContext(
+                router,
+                budget,
+                new LocalEndpoints(router, settings.security(), () -> !draining, new ProxyMetrics(router, budget)),
+                !settings.allowAnonymous() && !listenAddress.getAddress().isLoopbackAddress(),
+                new AtomicInteger());
+        router.awaitFirstConnection();
+        if (settings.warmupLimit().isPositive()) {
+            warmUp();
+        }
+        Transport transport = new Transport(acceptLoop, settings.security());
+        httpListener = listen(
+                transport, settings.httpAddress(), TlsCredentials.Usage.HTTP_SERVER, Http1CallerConnection::install);
+        grpcListener = listen(
+                transport, settings.grpcAddress(), TlsCredentials.Usage.GRPC_SERVER, Http2CallerConnection::install);
+        acceptLoop.execute(() -> acceptLoop.scheduleRepeating(
+                SWEEP_PERIOD.toNanos(),
+                () -> visitConnections(connection -> connection.checkTimeouts(System.nanoTime()))));
+        LOG.info("proxy serves REST on port {} and gRPC on port {}", getHttpPort(), getGrpcPort());
+    }
+
+    /** The Java client's warm-up, sent through the proxy, compiles the path between a caller and a gateway. */
+    private void warmUp() {
+        Address loopback = new Address(InetAddress.getLoopbackAddress().getHostAddress(), 0);
+        try (Transport.Listener listener = listen(
+                new Transport(acceptLoop, Security.LOOPBACK),
+                loopback,
+                TlsCredentials.Usage.GRPC_SERVER,
+                Http2CallerConnection::install)) {
+            ModelPoolClient.builder(List.of(new Address(loopback.host(), listener.getPort())))
+                    .setDiscovery(false)
+                    .setWarmupLimit(settings.warmupLimit())
+                    .build()
+                    .close();
+        }
+    }
+
+    private Transport.Listener listen(
+            Transport transport,
+            Address address,
+            TlsCredentials.Usage usage,
+            Function<CallerChannel, CallerConnection> installer) {
+        return transport.listen(address, usage, MAX_CONNECTIONS_PER_PORT, (Channel channel) -> {
+            CallerConnection connection = installer.apply(new CallerChannel(context, channel));
+            connections.add(connection);
+            channel.closeFuture().addListener(closed -> connections.remove(connection));
+        });
+    }
+
+    private void visitConnections(Consumer<CallerConnection> visitor) {
+        connections.forEach(connection -> connection.getCaller().executeLater(() -> visitor.accept(connection)));
+    }
+
+    public int getHttpPort() {
+        return httpListener.getPort();
+    }
+
+    public int getGrpcPort() {
+        return grpcListener.getPort();
+    }
+
+    /** Frees the ports at once for a successor. Calls that outlast the drain timeout get the proxy's fallback. */
+    @Override
+    public void drainAndStop() {
+        LOG.info("draining");
+        draining = true;
+        httpListener.close();
+        grpcListener.close();
+        acceptLoop.execute(() -> visitConnections(CallerConnection::startDrain));
+        waitForCalls(DRAIN_GRACE, settings.drainTimeout());
+        context.router().close();
+        waitForCalls(Duration.ZERO, DRAIN_GRACE);
+        loops.forEach(NodeLoop::close);
+    }
+
+    private void waitForCalls(Duration minimum, Duration maximum) {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < (context.openCallCount().get() > 0 ? maximum : minimum).toNanos()) {
+            LockSupport.parkNanos(DRAIN_POLL_PERIOD.toNanos());
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package com.dinvale.modelpool.proxy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.client.routing.BodyBuffer;
+import com.dinvale.modelpool.client.routing.GatewayRequest;
+import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.client.routing.GatewayRouter;
+import com.dinvale.modelpool.client.routing.ReplyListener;
+import com.dinvale.modelpool.client.routing.WireHeaders;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
+import java.net.URLDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request of a caller, on either protocol. Its body is kept until the reply, so that it can be sent again. Confined
+ * to the thread of its {@link CallerChannel}, apart from the callbacks of the router.
+ */
+final class RelayedCall implements ReplyListener {
+    static final AsciiString GRPC_INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
+    private static final AsciiString GRPC_LIVE_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
+    private static final AsciiString GRPC_ENCODING = AsciiString.cached("grpc-encoding");
+    private static final Pattern REST_INFER_PATH =
+            Pattern.compile("/v2/models/([^/?]+)(?:/versions/[^/?]*)?/infer/?(?:\\?.*)?");
+
+    /** A gateway's limit. */
+    private static final int MAX_BODY_BYTES = (64 << 20) + RequestHead.GRPC_PREFIX_BYTES;
+    /** A gateway's limit of 8 KiB, less room for the headers that the proxy adds or replaces. */
+    private static final int MAX_HEADER_BYTES = 7680;
+    /** What HTTP/2 counts for each header beside its text. */
+    private static final int HEADER_OVERHEAD_BYTES = 32;
+
+    private final CallerChannel caller;
+    private final GatewayRouter router;
+    private final Http2Headers headers;
+    private final AsciiString path;
+    private final boolean grpc;
+    private final boolean grpcInference;
+    private final Consumer<GatewayResponse> replyWriter;
+    private final long arrivalNanos = System.nanoTime();
+    private final List<AsciiString> fields = new ArrayList<>();
+    private final RequestHead head = new RequestHead();
+    private long headerTimeoutNanos = GatewayRequest.NO_TIMEOUT;
+    /** Null once it is no longer being received. */
+    private @Nullable BodyBuffer body;
+
+    private @Nullable Runnable cancelAction;
+    private boolean critical;
+    private boolean ended;
+
+    /** {@code replyWriter} gets one reply unless the call is cancelled first, perhaps already during {@link #start}. */
+    RelayedCall(CallerChannel caller, Http2Headers headers, Consumer<GatewayResponse> replyWriter) {
+        this.caller = caller;
+        this.headers = headers;
+        this.replyWriter = replyWriter;
+        router = caller.context.router();
+        path = AsciiString.of(Objects.requireNonNullElse(headers.path(), "/"));
+        grpc = isGrpc(headers);
+        grpcInference = grpc && path.equals(GRPC_INFER_PATH);
+    }
+
+    static boolean isGrpc(Http2Headers headers) {
+        return AsciiString.of(headers.get(HttpHeaderNames.CONTENT_TYPE, AsciiString.EMPTY_STRING))
+                .startsWith(OwnReplies.GRPC_CONTENT_TYPE);
+    }
+
+    void start() {
+        CompletableFuture<GatewayResponse> local =
+                grpcInference ? null : caller.context.endpoints().answerCall(path.toString(), caller.channel);
+        if (local != null) {
+            local.thenAccept(this::onResponse);
+            return;
+        }
+        body = new BodyBuffer(caller.context.budget());
+        try {
+            readHeaders();
+        } catch (InvalidInputException | IllegalArgumentException e) {
+            refuse(Reason.BAD_REQUEST, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void readHeaders() {
+        int headerBytes = 0;
+        for (Map.Entry<CharSequence, CharSequence> header : headers) {
+            AsciiString name = AsciiString.of(header.getKey());
+            headerBytes += name.length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
+            if (name.equals(WireHeaders.TIMEOUT)) {
+                headerTimeoutNanos = WireHeaders.parseTimeoutNanos(header.getValue());
+            } else if (name.byteAt(0) != ':' && !name.equals(HttpHeaderNames.EXPECT)) {
+                fields.add(name);
+                fields.add(AsciiString.of(header.getValue()));
+            }
+        }
+        Matcher matcher = grpc ? null : REST_INFER_PATH.matcher(path);
+        if (matcher != null && matcher.matches()) {
+            head.modelName = URLDecoder.decode(matcher.group(1), UTF_8);
+            selectLane();
+        }
+        if (headerBytes > MAX_HEADER_BYTES) {
+            refuse(Reason.TOO_LARGE, "the headers have " + headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
+        } else if (caller.context.keysRequired()
+                && !headers.contains(HttpHeaderNames.AUTHORIZATION)
+                && !path.equals(GRPC_LIVE_PATH)) {
+            refuse(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
+        } else {
+            checkBodySize(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+        }
+    }
+
+    private void selectLane() {
+        critical = router.isCritical(head.modelName);
+        caller.followLane(critical);
+    }
+
+    private boolean checkBodySize(long bodyBytes) {
+        if (bodyBytes > MAX_BODY_BYTES) {
+            refuse(Reason.TOO_LARGE, "the body has at least " + bodyBytes + " bytes; the limit is " + (64 << 20));
+        }
+        return bodyBytes <= MAX_BODY_BYTES;
+    }
+
+    /** Copies {@code data}. */
+    void appendBody(ByteBuf data) {
+        BodyBuffer received = body;
+        if (received == null || !checkBodySize((long) received.readableBytes() + data.readableBytes())) {
+            return;
+        }
+        if (grpcInference && !received.isReadable()) {
+            // Protobuf libraries write the model's name first, so the buffers of critical models are open to its call.
+            head.readGrpc(data.slice(), headers.get(GRPC_ENCODING));
+            if (!head.modelName.isEmpty()) {
+                selectLane();
+            }
+        }
+        if (!received.tryAppend(data, critical)) {
+            refuse(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
+        }
+    }
+
+    void finishBody() {
+        BodyBuffer received = body;
+        if (received == null) {
+            return;
+        }
+        body = null;
+        if (grpcInference && received.numComponents() > 1) {
+            head.readGrpc(received, headers.get(GRPC_ENCODING));
+        } else if (!grpc && !head.modelName.isEmpty()) {
+            head.readJson(received, headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        }
+        GatewayRequest request = new GatewayRequest(
+                head.modelName,
+                AsciiString.of(Objects.requireNonNullElse(headers.method(), "GET")),
+                path,
+                fields,
+                received,
+                arrivalNanos,
+                Math.min(headerTimeoutNanos, head.timeoutNanos));
+        cancelAction = router.startCall(request, this);
+    }
+
+    boolean isReceiving() {
+        return body != null;
+    }
+
+    /** Ends a call that has not been relayed. */
+    void refuse(Reason reason, String detail) {
+        releaseBody();
+        onFailure(router.createFailure(reason, head.modelName, detail));
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        onResponse(OwnReplies.encodeFailure(failure, grpc));
+    }
+
+    @Override
+    public void onResponse(GatewayResponse response) {
+        caller.execute(() -> {
+            if (ended) {
+                response.body().release();
+            } else {
+                ended = true;
+                replyWriter.accept(response);
+            }
+        });
+    }
+
+    /** The caller has gone. Does nothing after the reply. */
+    void cancel() {
+        releaseBody();
+        if (!ended && cancelAction != null) {
+            cancelAction.run();
+        }
+        ended = true;
+    }
+
+    private void releaseBody() {
+        if (body != null) {
+            body.release();
+            body = null;
+        }
+    }
+}

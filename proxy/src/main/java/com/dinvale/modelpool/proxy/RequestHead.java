@@ -1,0 +1,138 @@
+package com.dinvale.modelpool.proxy;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.proto.inference.InferParameter;
+import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
+import com.dinvale.modelpool.client.routing.GatewayRequest;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+
+/**
+ * The model and the parameter {@code timeout} of an inference request, read without its tensors. Reading stops at the
+ * first error, because the body may be incomplete, and because judging it is the gateway's job.
+ */
+final class RequestHead {
+    static final int GRPC_PREFIX_BYTES = 5;
+
+    /** Bounds the work on a compressed body. */
+    private static final int MAX_INFLATED_BYTES = 16 << 10;
+
+    private static final int MAX_FIELD_COUNT = 4096;
+    private static final int MAX_TEXT_BYTES = 1024;
+    /** Longer JSON is searched only at its start. A later timeout is then enforced by the gateway alone. */
+    private static final int MAX_JSON_BYTES = 256 << 10;
+
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
+    String modelName = "";
+    long timeoutNanos = GatewayRequest.NO_TIMEOUT;
+
+    /** {@code body} starts with the prefix of a gRPC message. */
+    void readGrpc(ByteBuf body, @Nullable CharSequence encoding) {
+        if (body.readableBytes() <= GRPC_PREFIX_BYTES) {
+            return;
+        }
+        ByteBuf message = body.slice(GRPC_PREFIX_BYTES, body.readableBytes() - GRPC_PREFIX_BYTES);
+        try {
+            CodedInputStream input = CodedInputStream.newInstance(
+                    openBody(message, body.getByte(0) == 0 ? null : encoding), /* bufferSize= */ 128);
+            for (int count = 0; count < MAX_FIELD_COUNT && !input.isAtEnd(); count++) {
+                readField(input);
+            }
+        } catch (IOException e) {
+            // What precedes the error counts.
+        }
+    }
+
+    private void readField(CodedInputStream input) throws IOException {
+        int tag = input.readTag();
+        if (WireFormat.getTagWireType(tag) != WIRETYPE_LENGTH_DELIMITED) {
+            input.skipField(tag);
+            return;
+        }
+        int fieldNumber = WireFormat.getTagFieldNumber(tag);
+        int length = input.readRawVarint32();
+        if (length <= MAX_TEXT_BYTES && fieldNumber == ModelInferRequest.MODEL_NAME_FIELD_NUMBER) {
+            modelName = new String(input.readRawBytes(length), UTF_8);
+        } else if (length <= MAX_TEXT_BYTES && fieldNumber == ModelInferRequest.PARAMETERS_FIELD_NUMBER) {
+            readParameter(CodedInputStream.newInstance(input.readRawBytes(length)));
+        } else {
+            input.skipRawBytes(length);
+        }
+    }
+
+    /** Reads a map entry, in which every protobuf library writes the key before the value. */
+    private void readParameter(CodedInputStream entry) throws IOException {
+        entry.readTag();
+        if (entry.readString().equals("timeout")) {
+            entry.readTag();
+            InferParameter value = InferParameter.parseFrom(entry.readBytes());
+            setTimeoutMicros(Math.max(value.getInt64Param(), value.getUint64Param()));
+        }
+    }
+
+    /** {@code body} starts with the JSON of a REST request. */
+    void readJson(ByteBuf body, @Nullable CharSequence encoding) {
+        ByteBuf start = body.slice(0, Math.min(body.readableBytes(), MAX_JSON_BYTES));
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), openBody(start, encoding))) {
+            if (findMember(parser, parser.nextToken(), "parameters")
+                    && findMember(parser, parser.currentToken(), "timeout")
+                    && parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
+                setTimeoutMicros(parser.getLongValue());
+            }
+        } catch (IOException | JacksonException e) {
+            // What precedes the error counts.
+        }
+    }
+
+    /** Advances from the start of an object to the value of its member {@code name}. */
+    private static boolean findMember(JsonParser parser, @Nullable JsonToken start, String name) {
+        while (start == JsonToken.START_OBJECT && parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            boolean found = parser.currentName().equals(name);
+            parser.nextToken();
+            if (found) {
+                return true;
+            }
+            parser.skipChildren();
+        }
+        return false;
+    }
+
+    private void setTimeoutMicros(long timeoutMicros) {
+        timeoutNanos = timeoutMicros > 0 ? TimeUnit.MICROSECONDS.toNanos(timeoutMicros) : GatewayRequest.NO_TIMEOUT;
+    }
+
+    private static InputStream openBody(ByteBuf body, @Nullable CharSequence encoding) throws IOException {
+        InputStream input = new ByteBufInputStream(body);
+        if (encoding == null || AsciiString.contentEqualsIgnoreCase(encoding, "identity")) {
+            return input;
+        }
+        try (InputStream inflated = AsciiString.contentEqualsIgnoreCase(encoding, "deflate")
+                ? new InflaterInputStream(input)
+                : new GZIPInputStream(input)) {
+            byte[] start = new byte[MAX_INFLATED_BYTES];
+            // One read returns what the first compressed bytes hold, also if the rest has not arrived.
+            return new ByteArrayInputStream(start, 0, Math.max(0, inflated.read(start)));
+        }
+    }
+}
