@@ -1,6 +1,8 @@
 package com.dinvale.modelpool.artifact;
 
 import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
@@ -194,13 +196,22 @@ class StoreNodeTest {
         Files.setLastModifiedTime(manifest, longAgo);
         assertThat(fleet.client.listArtifacts().getFirst().idleSeconds()).isGreaterThan(86_400);
         fleet.client.findArtifact(artifact.getDigest());
-        assertThat(fleet.client.deleteArtifact(artifact.getDigest(), Duration.ofHours(1)))
-                .isFalse();
+        assertThat(deleteWithGrant(StoreGrant.Access.DELETE)).isFalse();
 
         Files.setLastModifiedTime(manifest, longAgo);
-        assertThat(fleet.client.deleteArtifact(artifact.getDigest(), Duration.ofHours(1)))
-                .isTrue();
+        assertThat(fleet.client.deleteArtifact(artifact.getDigest(), Duration.ZERO))
+                .as("with the root token")
+                .isFalse();
+        assertThatThrownBy(() -> deleteWithGrant(StoreGrant.Access.WRITE)).hasMessageContaining("401");
+        assertThat(deleteWithGrant(StoreGrant.Access.DELETE)).isTrue();
         assertThat(fleet.client.findArtifact(artifact.getDigest())).isEmpty();
+    }
+
+    private boolean deleteWithGrant(StoreGrant.Access access) {
+        String grant = fleet.client.requestGrant(TransferFleet.TOKEN, access).orElseThrow();
+        try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, grant)) {
+            return store.deleteArtifact(artifact.getDigest(), Duration.ofHours(1));
+        }
     }
 
     @Test

@@ -10,7 +10,9 @@ import com.dinvale.modelpool.controller.admin.LeaderEndpoint;
 import com.dinvale.modelpool.controller.admin.LeaderForwarder;
 import com.dinvale.modelpool.controller.admin.MemberRoutes;
 import com.dinvale.modelpool.controller.admin.PoolRoutes;
+import com.dinvale.modelpool.controller.admin.RestoreRoute;
 import com.dinvale.modelpool.controller.admin.RootToken;
+import com.dinvale.modelpool.controller.admin.RouteTable;
 import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.placement.PlacementMetrics;
@@ -52,7 +54,7 @@ public final class ControllerNode implements RunningNode {
     private final MemberSupervisor supervisor;
     private final MemberRoutes memberRoutes;
     private final ArtifactLookup artifacts;
-    private final StoreAccessRoutes storeRoutes;
+    private final ControllerSettings settings;
     private final PolicyCollector policyCollector = new PolicyCollector(loop);
     private final ControllerMetrics metrics;
     private final PlacementMetrics placementMetrics = new PlacementMetrics();
@@ -60,6 +62,7 @@ public final class ControllerNode implements RunningNode {
 
     /** Returns once the controller listens on its three ports. */
     public ControllerNode(ControllerSettings settings) {
+        this.settings = settings;
         NodeSettings node = settings.node();
         id = node.id();
         RootToken rootToken = new RootToken(settings.adminTokenFile());
@@ -71,9 +74,9 @@ public final class ControllerNode implements RunningNode {
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
         artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
-        memberRoutes = new MemberRoutes(
-                new EpochOperations(supervisor), policyCollector::collectPolicies, artifacts, loop, adminExecutor);
-        storeRoutes = new StoreAccessRoutes(settings.storeLocation(), settings.grantIssuer(), adminExecutor);
+        EpochOperations epochs = new EpochOperations(supervisor);
+        memberRoutes = new MemberRoutes(epochs, loop, adminExecutor);
+
         metrics = new ControllerMetrics(supervisor, () -> term);
 
         LeaderEndpoint leaderEndpoint = new LeaderEndpoint(loop, adminExecutor, this::findLeader);
@@ -82,14 +85,11 @@ public final class ControllerNode implements RunningNode {
                     metrics.bindTo(registry);
                     placementMetrics.bindTo(registry);
                 });
+        LeaderForwarder forwarder = new LeaderForwarder(id, supervisor, network, leaderEndpoint);
+        RouteTable localRoutes = memberRoutes.createLocalRoutes();
+        new RestoreRoute(epochs, policyCollector::collectPolicies, artifacts, forwarder).registerRoute(localRoutes);
         AdminServer adminServer = new AdminServer(
-                rootToken,
-                endpoints,
-                memberRoutes.createLocalRoutes(),
-                new LeaderForwarder(id, supervisor, network, leaderEndpoint),
-                supervisor,
-                adminExecutor,
-                metrics::recordAdminCall);
+                rootToken, endpoints, localRoutes, forwarder, supervisor, adminExecutor, metrics::recordAdminCall);
         PeerRequestHandler peerHandler = new PeerRequestHandler(supervisor);
         Transport transport = new Transport(loop, node.security());
         network.listen(
@@ -154,7 +154,10 @@ public final class ControllerNode implements RunningNode {
         PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();
-        new CredentialRoutes(next).registerRoutes(next.getRoutes());
+        StoreAccessRoutes storeRoutes = new StoreAccessRoutes(settings, next, loop, adminExecutor);
+        CredentialRoutes credentialRoutes = new CredentialRoutes(next, storeRoutes);
+        credentialRoutes.registerRoutes(next.getRoutes());
+        credentialRoutes.publishTokenIds();
         storeRoutes.registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;

@@ -2,13 +2,13 @@ package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
+import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.transport.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a controller.
@@ -16,7 +16,7 @@ import java.util.function.Function;
  * @param peers the Raft address of every controller, this one included, by id
  * @param storeLocation the body of {@code GET /v1/store}, by which client commands find the store; no credentials
  * @param artifactFinder looks digests up in the store; it blocks, and throws if the store is down
- * @param grantIssuer requests a grant from the store; it blocks
+ * @param bundledStore null if the store is S3
  */
 public record ControllerSettings(
         NodeSettings node,
@@ -26,4 +26,4 @@ public record ControllerSettings(
         Path adminTokenFile,
         Map<String, String> storeLocation,
         Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder,
-        Function<StoreGrant.Access, Optional<String>> grantIssuer) {}
+        @Nullable StoreClient bundledStore) {}

@@ -1,54 +1,80 @@
 package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.transport.NodeLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the newest policy of each cluster from the gateways that search for a leader. A change is acknowledged only once gateways have applied it. Confined to the event loop. */
+/** Polls the gateways that search for a leader, for a forced restore. Confined to the event loop. */
 final class PolicyCollector {
     /** In this time a gateway dials each of five controllers, even if four of them do not answer. */
     private static final long COLLECTION_NANOS = 7_000_000_000L;
 
     private final NodeLoop loop;
     private final Map<String, Policy> policiesByCluster = new HashMap<>();
-    private int collectionCount;
+    private final Map<String, GatewayPoll.Answer> answersByGateway = new HashMap<>();
+    private @Nullable CompletableFuture<GatewayPoll> result;
+    private Scheduler.Timer timeout = () -> {};
 
     PolicyCollector(NodeLoop loop) {
         this.loop = loop;
     }
 
-    /** Returns the policies by cluster id. Blocks, so it must be called off the loop. */
-    Map<String, Policy> collectPolicies() {
-        CompletableFuture<Map<String, Policy>> result = new CompletableFuture<>();
-        loop.execute(() -> {
-            if (collectionCount++ == 0) {
+    /** Completes once every gateway of a policy has answered, or after {@link #COLLECTION_NANOS}. Call it off the loop. */
+    CompletableFuture<GatewayPoll> collectPolicies() {
+        return loop.callAndWait(() -> {
+            if (result == null) {
                 policiesByCluster.clear();
+                answersByGateway.clear();
+                timeout = loop.schedule(COLLECTION_NANOS, () -> completePoll(true));
+                result = new CompletableFuture<>();
             }
-            loop.schedule(COLLECTION_NANOS, () -> {
-                collectionCount--;
-                result.complete(Map.copyOf(policiesByCluster));
-            });
+            return result;
         });
-        return result.join();
     }
 
     /** Takes over {@code connection} and returns true, if a collection runs and lacks the node's revision. */
     boolean claimConnection(NodeConnection connection) {
-        if (collectionCount == 0
-                || connection.getRole() != NodeRole.GATEWAY
-                || connection.getPolicyRevision()
-                        <= getRevision(connection.getHello().getClusterId())) {
+        if (result == null || connection.getRole() != NodeRole.GATEWAY) {
+            return false;
+        }
+        NodeHello hello = connection.getHello();
+        if (hello.getCaughtUp()) {
+            answersByGateway.put(
+                    hello.getNodeId(),
+                    new GatewayPoll.Answer(hello.getClusterId(), hello.getNodeId(), connection.getPolicyRevision()));
+        }
+        if (connection.getPolicyRevision() <= getRevision(hello.getClusterId())) {
+            completePoll(false);
             return false;
         }
         connection.requestPolicy(policy -> {
             if (policy.getRevision() > getRevision(policy.getClusterId())) {
                 policiesByCluster.put(policy.getClusterId(), policy);
             }
+            completePoll(false);
         });
         return true;
+    }
+
+    private void completePoll(boolean timedOut) {
+        GatewayPoll poll = new GatewayPoll(Map.copyOf(policiesByCluster), List.copyOf(answersByGateway.values()));
+        if (result != null
+                && (timedOut
+                        || policiesByCluster.values().stream()
+                                .anyMatch(policy -> poll.provesNewest(policy)
+                                        && poll.listMissingIds(policy).isEmpty()))) {
+            timeout.cancel();
+            result.complete(poll);
+            result = null;
+        }
     }
 
     private long getRevision(String clusterId) {

@@ -32,7 +32,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,7 +85,7 @@ class NodeSessionsTest {
                                         .setDigest(digest)
                                         .setSizeBytes(1 << 20)
                                         .build())),
-                _ -> Optional.empty()));
+                null));
         sendRequest("POST", "/v1/bootstrap", "");
         applyPool(1);
     }

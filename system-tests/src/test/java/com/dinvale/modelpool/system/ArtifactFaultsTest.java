@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.*;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.http.HttpRequest;
 import java.nio.file.*;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -226,6 +228,30 @@ class ArtifactFaultsTest {
     }
 
     @Test
+    void grantEndsWithItsToken() {
+        AdminClient root = cluster.getAdminClient();
+        String token = root.sendRequest("POST", "/v1/tokens", "{\"name\": \"ada\", \"role\": \"change\"}")
+                .requireSuccess()
+                .path("token")
+                .asString();
+        String grant;
+        try (AdminClient named = new AdminClient(
+                List.of(cluster.getNodes(NodeRole.CONTROLLER).getFirst().parseHttpAddress()), token, null)) {
+            grant = named.sendRequest("POST", "/v1/store/grant", null)
+                    .requireSuccess()
+                    .path("grant")
+                    .asString();
+        }
+
+        root.sendRequest("DELETE", "/v1/tokens/ada", null).requireSuccess();
+
+        HttpRequest.Builder upload = cluster.createRequest(storeId, "/v1/artifacts/sha256:" + "0".repeat(64))
+                .header("Authorization", "Bearer " + grant)
+                .PUT(HttpRequest.BodyPublishers.ofString("content"));
+        assertThat(cluster.sendHttp(upload).statusCode()).isEqualTo(401);
+    }
+
+    @Test
     void gcDeletesOnlyWhatIsOldAndUnapproved() throws IOException {
         String approved = pushModel("approved");
         String stale = pushModel("stale");
@@ -236,6 +262,14 @@ class ArtifactFaultsTest {
                     Path.of(resolveFile(storeId, "v1/sha256", digest) + ".manifest"),
                     FileTime.from(Instant.now().minus(Duration.ofDays(2))));
         }
+        assertThat(cluster.getAdminClient()
+                        .sendRequest("DELETE", "/v1/artifacts/" + approved, null)
+                        .status())
+                .isEqualTo(409);
+        assertThat(cluster.getAdminClient()
+                        .sendRequest("DELETE", "/v1/artifacts/" + recent, null)
+                        .body())
+                .isEqualTo("{\"deleted\":false}");
         assertThat(cluster.runCommand("artifacts", "gc", "--min-age", "1s").exitStatus())
                 .isEqualTo(2);
         assertThat(cluster.runCommand("artifacts", "gc", "--dry-run").requireSuccess())

@@ -81,10 +81,12 @@ class ControllerEpochTest {
             cluster.applyPool(pool.formatted(revoked));
             cluster.runCommand("keys", "create", "leaked", "--models", "triage").requireSuccess();
             cluster.runCommand("tokens", "create", "dashboard").requireSuccess();
+            cluster.runCommand("tokens", "create", "former").requireSuccess();
             String backup = directory.resolve("backup.json").toString();
             cluster.runCommand("snapshot", "save", backup).requireSuccess();
             cluster.applyPool(pool.formatted(current));
             cluster.runCommand("keys", "revoke", "leaked").requireSuccess();
+            cluster.runCommand("tokens", "revoke", "former").requireSuccess();
 
             eraseControllers(fixture);
             assertThat(cluster.runCommand("snapshot", "restore", "--force", backup)
@@ -96,7 +98,9 @@ class ControllerEpochTest {
                     .contains(current)
                     .doesNotContain(revoked);
             assertThat(cluster.runCommand("keys", "list").requireSuccess()).doesNotContain("leaked");
-            assertThat(cluster.runCommand("tokens", "list").requireSuccess()).contains("dashboard");
+            assertThat(cluster.runCommand("tokens", "list").requireSuccess())
+                    .contains("dashboard")
+                    .doesNotContain("former");
             assertThat(cluster.runCommand("snapshot", "restore", backup).errors())
                     .contains("needs reapprove");
 
@@ -105,6 +109,75 @@ class ControllerEpochTest {
             eraseControllers(fixture);
             cluster.runCommand("snapshot", "restore", "--force").requireSuccess();
             fixture.assertValueEverywhere(20);
+        }
+    }
+
+    @Test
+    void forcedRestoreNeedsAMajorityOfTheGatewaysAndWaitsForTheirFence() {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 3, 1))) {
+            TestCluster cluster = fixture.cluster;
+            String backup = directory.resolve("backup.json").toString();
+            fixture.writeValue(1);
+            cluster.runCommand("snapshot", "save", backup).requireSuccess();
+            cluster.applyPool("models: [{name: triage, approved_digests: ['%s'], quota: {rate: 10}}]"
+                    .formatted(cluster.pushModel("later", 1, 0)));
+            List<String> pausedIds = List.of("gateway-1", "gateway-2");
+            pausedIds.forEach(cluster.getProcesses()::pauseNode);
+            eraseControllers(fixture);
+
+            assertThat(cluster.runCommand("snapshot", "restore", "--force", backup)
+                            .errors())
+                    .contains("no answer from " + pausedIds, "--accept-lost-revocations");
+
+            // The backup revokes the later digest, which the paused gateways could go on serving.
+            CommandResult unfenced =
+                    cluster.runCommand("snapshot", "restore", "--force", "--accept-lost-revocations", backup);
+            assertThat(unfenced.exitStatus()).isEqualTo(1);
+            assertThat(unfenced.errors()).contains("too few gateways have confirmed");
+
+            pausedIds.forEach(cluster.getProcesses()::resumeNode);
+            ControllerFixture.retryRequest(() -> cluster.getAdminClient().sendRequest("GET", "/v1/fence", null));
+            fixture.assertValueEverywhere(1);
+        }
+    }
+
+    @Test
+    void oldDiskOfAnEpochWithOneMemberDoesNotLeadAlone() throws IOException {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {
+            TestCluster cluster = fixture.cluster;
+            String first = "controller-0";
+            List<String> others = fixture.getOtherIds(first);
+            List<String> additions = others.stream()
+                    .map(id ->
+                            id + "=" + fixture.describeMember(id).path("raft").asString())
+                    .toList();
+            cluster.runCommand("members", "remove", others.getFirst(), others.getLast())
+                    .requireSuccess();
+            fixture.writeValue(1);
+            fixture.saveDisk(first, directory.resolve("old"));
+            cluster.runCommand("members", "add", additions.getFirst(), additions.getLast())
+                    .requireSuccess();
+            fixture.writeValue(2);
+            fixture.assertValueEverywhere(2);
+
+            fixture.killNodes(fixture.getIds());
+            ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory(first));
+            fixture.startNodes(List.of(first));
+            fixture.waitForCause(first, "may be members of a later epoch");
+            fixture.startNodes(others);
+            fixture.assertValueEverywhere(2);
+
+            // With its old --peers too, it learns of the later epoch when the others call.
+            fixture.killNodes(fixture.getIds());
+            ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory(first));
+            ClusterNode node = cluster.getProcesses().getNode(first);
+            String peers = node.command().get(node.command().indexOf("--peers") + 1);
+            fixture.startWithOption(first, "--peers", peers.split(",", -1)[0]);
+            fixture.startNodes(others);
+            TestCluster.waitUntil(
+                    "the current value", () -> ControllerFixture.parseValue(fixture.readPool(first)) == 2);
         }
     }
 

@@ -10,12 +10,14 @@ import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
+import com.dinvale.modelpool.launcher.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 final class ControllerFixture implements AutoCloseable {
     final TestCluster cluster;
     private final Map<String, AdminClient> clients = new ConcurrentHashMap<>();
+    private final Map<String, NodeProcesses> changedNodes = new ConcurrentHashMap<>();
 
     ControllerFixture(Path directory, ClusterSpec spec) {
         cluster = new TestCluster(directory, spec);
@@ -49,13 +52,25 @@ final class ControllerFixture implements AutoCloseable {
         return reply.get().requireSuccess();
     }
 
-    /** Returns {@code node} with another value for an option of its command. */
-    static ClusterNode replaceOption(ClusterNode node, String option, String value) {
+    /** Starts the stopped node {@code id} with another value for an option of its command. */
+    void startWithOption(String id, String option, String value) {
+        ClusterNode node = cluster.getProcesses().getNode(id);
         List<String> command = new ArrayList<>(node.command());
         assertThat(command).contains(option);
         command.set(command.indexOf(option) + 1, value);
-        return new ClusterNode(
-                node.id(), node.role(), 0, command, node.dataDir(), null, node.grpc(), node.http(), node.logFile());
+        NodeProcesses processes = new NodeProcesses(List.of(new ClusterNode(
+                id, node.role(), 0, command, node.dataDir(), null, node.grpc(), node.http(), node.logFile())));
+        Optional.ofNullable(changedNodes.put(id, processes)).ifPresent(NodeProcesses::close);
+        processes.startNode(id, false);
+    }
+
+    /** Returns what controls the newest process of {@code id}. */
+    NodeProcesses getProcesses(String id) {
+        return changedNodes.getOrDefault(id, cluster.getProcesses());
+    }
+
+    boolean isRunning(String id) {
+        return getProcesses(id).isRunning(id);
     }
 
     List<String> getIds() {
@@ -160,6 +175,7 @@ final class ControllerFixture implements AutoCloseable {
     @Override
     public void close() {
         clients.values().forEach(AdminClient::close);
+        changedNodes.values().forEach(NodeProcesses::close);
         cluster.close();
     }
 }

@@ -163,6 +163,17 @@ class ControllerRecoveryTest {
                         .valueStream()
                         .map(entry -> entry.path("revision").asLong()))
                 .contains(1L, firstRevision, firstRevision + 300);
+
+        // Every member has received a snapshot. Each now takes one of its own, and purges the log between the two.
+        String nextLeader = fixture.findLeader();
+        fixture.killNodes(List.of(nextLeader));
+        fixture.cluster.restartNode(nextLeader, false);
+        for (int count = 0; count < 300; count++) {
+            writeNextValue();
+        }
+        fixture.killNodes(fixture.getIds());
+        fixture.startNodes(fixture.getIds());
+        fixture.assertValueEverywhere(lastValue);
     }
 
     @Test

@@ -2,9 +2,7 @@ package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
-import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.PortReservation;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,20 +24,15 @@ class WorkerDirectoryTest {
             // The controller moves to another link port, of which only the gateway learns.
             fixture.killNodes(List.of("controller-0", "gateway-0"));
             String port = Integer.toString(ports.reservePorts());
-            ClusterNode controller = ControllerFixture.replaceOption(
-                    cluster.getProcesses().getNode("controller-0"), "--link-port", port);
-            ClusterNode gateway = ControllerFixture.replaceOption(
-                    cluster.getProcesses().getNode("gateway-0"), "--controllers", "127.0.0.1:" + port);
-            try (NodeProcesses moved = new NodeProcesses(List.of(controller, gateway))) {
-                moved.getNodes().forEach(node -> moved.startNode(node.id(), false));
-                TestCluster.waitUntil("an acknowledged revocation", () -> cluster.applyPool(pool.formatted("")) > 0);
+            fixture.startWithOption("controller-0", "--link-port", port);
+            fixture.startWithOption("gateway-0", "--controllers", "127.0.0.1:" + port);
+            TestCluster.waitUntil("an acknowledged revocation", () -> cluster.applyPool(pool.formatted("")) > 0);
 
-                TestCluster.waitUntil(
-                        "the worker to unload the revoked digest",
-                        () -> cluster.readMetric("worker-0", "modelpool_worker_replicas{state=\"ready\"}") == 0);
-                assertThat(cluster.readMetric("controller-0", "modelpool_controller_sessions{role=\"worker\"}"))
-                        .isZero();
-            }
+            TestCluster.waitUntil(
+                    "the worker to unload the revoked digest",
+                    () -> cluster.readMetric("worker-0", "modelpool_worker_replicas{state=\"ready\"}") == 0);
+            assertThat(cluster.readMetric("controller-0", "modelpool_controller_sessions{role=\"worker\"}"))
+                    .isZero();
         }
     }
 }

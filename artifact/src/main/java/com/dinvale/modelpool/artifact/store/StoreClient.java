@@ -129,8 +129,16 @@ public final class StoreClient implements ArtifactStore {
 
     @Override
     public boolean deleteArtifact(String digest, Duration minimumIdleTime) {
+        return deleteArtifact(digest, minimumIdleTime, credentials.get());
+    }
+
+    /** {@code grant} must have the access {@link StoreGrant.Access#DELETE}. */
+    public boolean deleteArtifact(String digest, Duration minimumIdleTime, @Nullable String grant) {
         HttpResponse<InputStream> response = sendRequest(
-                createRequest("/" + digest + "?min_idle_seconds=" + minimumIdleTime.toSeconds())
+                createRequest(
+                                StoreRoutes.ARTIFACTS_PATH + "/" + digest + "?min_idle_seconds="
+                                        + minimumIdleTime.toSeconds(),
+                                grant)
                         .DELETE(),
                 409);
         readBody(response);

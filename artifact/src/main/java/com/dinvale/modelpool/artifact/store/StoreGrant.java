@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
  * store signs it with its root token and checks it by its own clock, so it keeps no state and needs no synchronized clock.
  */
 public record StoreGrant(Access access, long expiryEpochSeconds) {
-    public static final Duration LIFETIME = Duration.ofMinutes(2);
+    /** Counts until a request begins. The revocation of a token waits for its grants to expire. */
+    public static final Duration LIFETIME = Duration.ofSeconds(6);
 
-    private static final Pattern FORMAT = Pattern.compile("grant\\.(READ|WRITE)\\.(\\d{1,18})\\.[0-9a-f]{64}");
+    private static final Pattern FORMAT = Pattern.compile("grant\\.(READ|WRITE|DELETE)\\.(\\d{1,18})\\.[0-9a-f]{64}");
     private static final String ALGORITHM = "HmacSHA256";
 
     /** What a grant allows. {@code WRITE} includes {@code READ}. */
     public enum Access {
         READ,
-        WRITE
+        WRITE,
+        /** Only for the leader, which alone knows whether an artifact is approved. */
+        DELETE
     }
 
     /** Returns the grant in {@code credential}, or null unless {@code rootToken} has signed it. */
@@ -53,6 +56,7 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
     }
 
     boolean allowsAccess(Access required, Instant now) {
-        return now.getEpochSecond() < expiryEpochSeconds && (access == Access.WRITE || required == Access.READ);
+        return now.getEpochSecond() < expiryEpochSeconds
+                && (access == required || (access == Access.WRITE && required == Access.READ));
     }
 }

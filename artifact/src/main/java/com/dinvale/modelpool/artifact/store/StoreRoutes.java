@@ -89,11 +89,16 @@ public final class StoreRoutes {
     /** Returns the refusal if the caller may not make this call. The token file is read each time, so it can be rotated. */
     @Nullable
     FullHttpResponse checkAccess(HttpCall call) {
-        boolean write = call.method().equals(HttpMethod.PUT) || call.method().equals(HttpMethod.DELETE);
+        StoreGrant.Access required = switch (call.method().name()) {
+            case "PUT" -> StoreGrant.Access.WRITE;
+            case "DELETE" -> StoreGrant.Access.DELETE;
+            default -> StoreGrant.Access.READ;
+        };
         boolean node =
                 security.getCredentials() == null || (call.peerRole() != null && call.peerRole() != NodeRole.MONITOR);
         boolean issuance = call.uri().path().equals(GRANTS_PATH);
-        if (!issuance && (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && !write))) {
+        if (!issuance
+                && (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && required == StoreGrant.Access.READ))) {
             return null;
         }
         String[] header = call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
@@ -101,17 +106,26 @@ public final class StoreRoutes {
         String rootToken = SecretFiles.readToken(tokenFile);
         // A grant that could obtain another would outlive the revocation of its holder's token.
         StoreGrant grant = issuance ? null : StoreGrant.parseCredential(credential, rootToken);
-        if (MessageDigest.isEqual(
-                        credential.getBytes(StandardCharsets.UTF_8), rootToken.getBytes(StandardCharsets.UTF_8))
-                || (grant != null
-                        && grant.allowsAccess(
-                                write ? StoreGrant.Access.WRITE : StoreGrant.Access.READ, Instant.now()))) {
+        if (grant != null && grant.allowsAccess(required, Instant.now())) {
             return null;
         }
-        return HttpReply.createError(
-                401,
-                call.method() + " needs the store's admin token"
-                        + (issuance ? "" : write ? " or a grant to write" : ", a grant or a node's certificate"));
+        boolean root = MessageDigest.isEqual(
+                credential.getBytes(StandardCharsets.UTF_8), rootToken.getBytes(StandardCharsets.UTF_8));
+        if (required == StoreGrant.Access.DELETE) {
+            return HttpReply.createError(
+                    root ? 409 : 401,
+                    "only the leading controller deletes artifacts, because one may be approved; use 'modelpool artifacts gc'");
+        }
+        return root
+                ? null
+                : HttpReply.createError(
+                        401,
+                        call.method() + " needs the store's admin token"
+                                + (issuance
+                                        ? ""
+                                        : required == StoreGrant.Access.WRITE
+                                                ? " or a grant to write"
+                                                : ", a grant or a node's certificate"));
     }
 
     private FullHttpResponse issueGrant(HttpCall call) {

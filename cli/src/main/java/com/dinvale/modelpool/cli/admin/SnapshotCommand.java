@@ -85,6 +85,12 @@ public final class SnapshotCommand {
                         "With --force: keep the models of a newer log or of the running gateways, instead of the backup's.")
         boolean keepModels;
 
+        @Option(
+                names = "--accept-lost-revocations",
+                description =
+                        "With --force: go on although no majority of the controllers or gateways confirms the newest revision. Digests, keys and tokens that were revoked after it become valid again.")
+        boolean acceptLostRevocations;
+
         @Override
         protected void runCommand(AdminClient client) {
             if (force && dryRun) {
@@ -94,7 +100,7 @@ public final class SnapshotCommand {
                 JsonNode result = client.sendRequest(
                                 "POST",
                                 "/v1/snapshot/force?epoch=" + epoch + "&reapprove=" + reapprove + "&keep_models="
-                                        + keepModels,
+                                        + keepModels + "&accept_lost_revocations=" + acceptLostRevocations,
                                 file == null ? null : readBackup(file))
                         .requireSuccess();
                 result.path("warnings").forEach(warning -> System.err.println("modelpool: " + warning.asString()));
@@ -102,10 +108,10 @@ public final class SnapshotCommand {
                         result,
                         "Epoch " + result.path("epoch").asLong() + " runs at revision "
                                 + result.path("revision").asLong() + " on " + formatCell(result.path("members"))
-                                + ". Add any other controller with 'modelpool members add'.");
-            } else if (file == null || epoch != 0 || keepModels) {
+                                + ". Add any other controller with 'modelpool members add', or remove it from --peers.");
+            } else if (file == null || epoch != 0 || keepModels || acceptLostRevocations) {
                 throw new InvalidInputException(
-                        "without --force, FILE is required and --epoch and --keep-models are not allowed");
+                        "without --force, FILE is required, and --epoch, --keep-models and --accept-lost-revocations are not allowed");
             } else {
                 printChange(sendChange(
                                 client,

@@ -1,16 +1,32 @@
 package com.dinvale.modelpool.cli.artifact;
 
 import com.dinvale.modelpool.api.*;
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.cli.ClusterOptions;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import com.dinvale.modelpool.controller.admin.ArtifactLookup;
 import java.time.Duration;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.*;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -38,13 +54,9 @@ public final class ArtifactsCommand {
 
         abstract int runTask(ArtifactStore store);
 
-        StoreGrant.Access getAccess() {
-            return StoreGrant.Access.READ;
-        }
-
         @Override
         public final Integer call() {
-            try (ArtifactStore store = storeOptions.openStore(cluster, getAccess())) {
+            try (ArtifactStore store = storeOptions.openStore(cluster, StoreGrant.Access.READ)) {
                 int status = runTask(store);
                 if (json) {
                     System.out.println(report.toPrettyString());
@@ -65,13 +77,17 @@ public final class ArtifactsCommand {
 
         /** Returns the models that approve each digest, from a linearizable read. */
         final Map<String, List<String>> readApprovals() {
-            Map<String, List<String>> models = new TreeMap<>();
             try (AdminClient client = cluster.createAdminClient()) {
-                for (JsonNode model : client.getJson("/v1/pool").required("models")) {
-                    model.required("approved_digests")
-                            .forEach(digest -> models.computeIfAbsent(digest.asString(), unused -> new ArrayList<>())
-                                    .add(model.path("name").asString()));
-                }
+                return readApprovals(client);
+            }
+        }
+
+        static Map<String, List<String>> readApprovals(AdminClient client) {
+            Map<String, List<String>> models = new TreeMap<>();
+            for (JsonNode model : client.getJson("/v1/pool").required("models")) {
+                model.required("approved_digests")
+                        .forEach(digest -> models.computeIfAbsent(digest.asString(), unused -> new ArrayList<>())
+                                .add(model.path("name").asString()));
             }
             return models;
         }
@@ -148,8 +164,6 @@ public final class ArtifactsCommand {
             description =
                     "Delete the artifacts that no model approves and that nobody has pushed or approved recently.")
     static final class Collect extends StoreTask {
-        /** Twice the time for which the leader accepts a lookup in the store as the basis of an approval. */
-        private static final Duration LOWEST_MINIMUM_AGE = Duration.ofMinutes(10);
 
         @Option(
                 names = "--min-age",
@@ -160,20 +174,33 @@ public final class ArtifactsCommand {
         @Option(names = "--dry-run", description = "Print what would be deleted.")
         boolean dryRun;
 
-        @Override
-        StoreGrant.Access getAccess() {
-            return dryRun ? StoreGrant.Access.READ : StoreGrant.Access.WRITE;
+        /** The bundled store deletes only for the leader. */
+        private boolean deleteArtifact(ArtifactStore store, AdminClient client, String digest, Duration idleTime) {
+            if (!(store instanceof StoreClient)) {
+                return store.deleteArtifact(digest, idleTime);
+            }
+            AdminReply reply = client.sendRequest(
+                    "DELETE", "/v1/artifacts/" + digest + "?min_idle_seconds=" + idleTime.toSeconds(), null);
+            return (reply.status() != 409 || !readApprovals(client).containsKey(digest))
+                    && reply.requireSuccess().path("deleted").asBoolean();
         }
 
         @Override
         int runTask(ArtifactStore store) {
-            if (minimumAge.compareTo(LOWEST_MINIMUM_AGE) < 0) {
+            if (minimumAge.compareTo(ArtifactLookup.MIN_IDLE_TIME) < 0) {
                 throw new InvalidInputException("--min-age is " + minimumAge.toSeconds()
                         + " s; it must be at least 10m, so that an approval under way keeps its artifact");
             }
+            try (AdminClient client = cluster.createAdminClient()) {
+                collectArtifacts(store, client);
+            }
+            return 0;
+        }
+
+        private void collectArtifacts(ArtifactStore store, AdminClient client) {
             List<StoredArtifact> artifacts = store.listArtifacts();
             long startNanos = System.nanoTime();
-            Map<String, List<String>> approvals = readApprovals();
+            Map<String, List<String>> approvals = readApprovals(client);
             long totalBytes = 0;
             int count = 0;
             for (StoredArtifact artifact : artifacts) {
@@ -181,7 +208,7 @@ public final class ArtifactsCommand {
                 Duration idleTime = minimumAge.plusNanos(System.nanoTime() - startNanos);
                 if (!approvals.containsKey(artifact.digest())
                         && artifact.idleSeconds() >= minimumAge.toSeconds()
-                        && (dryRun || store.deleteArtifact(artifact.digest(), idleTime))) {
+                        && (dryRun || deleteArtifact(store, client, artifact.digest(), idleTime))) {
                     printText(artifact.digest() + "  " + artifact.sizeBytes());
                     addEntry(artifact.digest())
                             .put("size_bytes", artifact.sizeBytes())
@@ -192,7 +219,6 @@ public final class ArtifactsCommand {
             }
             printText((dryRun ? "Would delete " : "Deleted ") + count + (count == 1 ? " artifact, " : " artifacts, ")
                     + totalBytes + " bytes.");
-            return 0;
         }
     }
 }

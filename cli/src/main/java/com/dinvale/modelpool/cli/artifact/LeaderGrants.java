@@ -19,7 +19,7 @@ final class LeaderGrants implements Supplier<@Nullable String> {
 
     @Override
     public synchronized String get() {
-        if (grant == null || System.nanoTime() - requestNanos > StoreGrant.LIFETIME.toNanos() / 2) {
+        if (grant == null || System.nanoTime() - requestNanos > StoreGrant.LIFETIME.toNanos() / 3) {
             requestNanos = System.nanoTime();
             grant = client.sendRequest(access == StoreGrant.Access.WRITE ? "POST" : "GET", "/v1/store/grant", null)
                     .requireSuccess()

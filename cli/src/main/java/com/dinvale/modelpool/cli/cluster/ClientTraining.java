@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -111,6 +110,6 @@ final class ClientTraining {
                                         .setDigest(digest)
                                         .setSizeBytes(1)
                                         .build())),
-                _ -> Optional.empty()));
+                null));
     }
 }

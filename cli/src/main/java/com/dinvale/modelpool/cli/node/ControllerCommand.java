@@ -3,9 +3,9 @@ package com.dinvale.modelpool.cli.node;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
 import com.dinvale.modelpool.controller.ControllerNode;
 import com.dinvale.modelpool.controller.ControllerSettings;
@@ -69,7 +69,7 @@ public final class ControllerCommand extends NodeCommand {
                 adminTokenFile,
                 store.describeLocation(),
                 artifacts::findArtifacts,
-                access -> artifacts.requestGrant(SecretFiles.readToken(adminTokenFile), access)));
+                artifacts instanceof StoreClient bundledStore ? bundledStore : null));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

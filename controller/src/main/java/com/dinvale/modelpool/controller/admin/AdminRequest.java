@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.core.policy.Author;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,16 @@ public record AdminRequest(Author author, Map<String, String> parameters, String
                     "query parameter '" + name + "' is '" + value + "'; expected a whole number");
         }
         return value == null ? defaultValue : Long.parseLong(value);
+    }
+
+    /** Throws if the query has another parameter, so that a misspelled one, such as dry_run, changes nothing. */
+    public void checkParameters(String... names) {
+        for (String name : parameters.keySet()) {
+            if (!List.of(names).contains(name)) {
+                throw new InvalidInputException(
+                        "unknown query parameter '" + name + "'; the parameters are " + String.join(", ", names));
+            }
+        }
     }
 
     public byte[] copyBody() {

@@ -101,6 +101,7 @@ public final class AdminServer implements HttpHandler {
                 && builder.getIfMatch().isBlank()) {
             throw new InvalidInputException("If-Match is empty; expected a revision");
         }
+        rootToken.reloadToken();
         ForwardedCall forwarded = (rootToken.matchesHash(tokenHash)
                         ? builder.setRootToken(true)
                         : builder.setTokenSha256(tokenHash))

@@ -19,8 +19,10 @@ import java.util.stream.Stream;
  * {@code artifacts gc} until its approval is committed.
  */
 public final class ArtifactLookup {
-    /** Half of the lowest {@code --min-age} of {@code artifacts gc}. */
-    private static final Duration MAX_RESULT_AGE = Duration.ofMinutes(5);
+    /** No artifact is deleted within this time after a lookup. */
+    public static final Duration MIN_IDLE_TIME = Duration.ofMinutes(10);
+
+    private static final Duration MAX_RESULT_AGE = MIN_IDLE_TIME.dividedBy(2);
 
     private final Function<List<String>, Map<String, ApprovedArtifact>> finder;
     private final Executor executor;

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 
@@ -22,12 +23,14 @@ public final class CredentialRoutes {
     private static final int MAX_CREDENTIALS = 1000;
 
     private final StateWriter writer;
+    private final StoreAccessRoutes storeRoutes;
 
     record TokenView(String name, String role) {}
 
     record KeyView(String name, List<String> models) {}
 
-    public CredentialRoutes(StateWriter writer) {
+    public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
+        this.storeRoutes = storeRoutes;
         this.writer = writer;
     }
 
@@ -54,6 +57,17 @@ public final class CredentialRoutes {
         routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
     }
 
+    /** Lists the tokens in the policy, if a state of release 0.2.1 does not. */
+    public void publishTokenIds() {
+        writer.commitChange(Author.SYSTEM, state -> {
+            StateCommand.Builder command = state.addTokenIds(StateCommand.newBuilder());
+            return command.hasPolicyUpdate()
+                    ? command.setHistory(
+                            Commands.createHistoryEntry(Author.SYSTEM, "list the admin tokens in the policy"))
+                    : null;
+        });
+    }
+
     private CompletableFuture<?> createToken(AdminRequest request) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
@@ -73,29 +87,38 @@ public final class CredentialRoutes {
                             state.message().getAdminTokensList().stream()
                                     .map(AdminToken::getName)
                                     .toList());
-                    return StateCommand.newBuilder()
+                    return state.addTokenIds(StateCommand.newBuilder()
                             .addAddedTokens(AdminToken.newBuilder()
                                     .setName(name)
                                     .setMayChange(role.equals("change"))
                                     .setTokenSha256(RootToken.hashSecret(secret)))
                             .setHistory(Commands.createHistoryEntry(
-                                    request.author(), "create token " + name + " with role " + role));
+                                    request.author(), "create token " + name + " with role " + role)));
                 })
                 .thenApply(_ -> Map.of("name", name, "role", role, "token", secret));
     }
 
+    /** A repeated request also waits for the fence and the grants, so that its 404 is as final as a 200. */
     private CompletableFuture<?> revokeToken(AdminRequest request) {
         String name = request.getParameter("name");
+        AtomicBoolean known = new AtomicBoolean();
         return writer.commitChange(request.author(), state -> {
-                    if (state.message().getAdminTokensList().stream()
-                            .noneMatch(token -> token.getName().equals(name))) {
+                    known.set(state.message().getAdminTokensList().stream()
+                            .anyMatch(token -> token.getName().equals(name)));
+                    return known.get()
+                            ? state.addTokenIds(StateCommand.newBuilder()
+                                    .addRemovedTokens(name)
+                                    .setHistory(Commands.createHistoryEntry(request.author(), "revoke token " + name)))
+                            : null;
+                })
+                .thenCompose(state -> CompletableFuture.allOf(
+                        writer.awaitAcknowledgement(state.policy().getRevision()), storeRoutes.awaitGrantExpiry(name)))
+                .thenApply(_ -> {
+                    if (!known.get()) {
                         throw new AdminException(404, "there is no token '" + name + "'");
                     }
-                    return StateCommand.newBuilder()
-                            .addRemovedTokens(name)
-                            .setHistory(Commands.createHistoryEntry(request.author(), "revoke token " + name));
-                })
-                .thenApply(_ -> Map.of("name", name));
+                    return Map.of("name", name);
+                });
     }
 
     private CompletableFuture<?> createKey(AdminRequest request) {

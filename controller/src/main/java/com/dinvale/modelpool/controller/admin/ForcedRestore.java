@@ -6,28 +6,64 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.Commands;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the state from which a forced epoch begins, so that it undoes no revocation that any survivor knows.
+ * Selects the state from which a forced epoch begins, so that it undoes no revocation.
  *
  * @param backup the state in the operator's file
- * @param gatewayPolicies the newest policy that running gateways hold, by cluster id
+ *
  * @param keepModels takes the models from the newest source instead of {@code backup}
  * @param reapprove allows {@code backup} to bring back revoked digests
+ * @param acceptLostRevocations allows a state that is not proven to have every acknowledged revocation
  */
 record ForcedRestore(
-        @Nullable ReplicatedState backup, Map<String, Policy> gatewayPolicies, boolean keepModels, boolean reapprove) {
-    /** {@code surviving} is the state after the newest log of the controllers that answer. */
-    ReplicatedState selectState(@Nullable ReplicatedState surviving) {
-        ReplicatedState newest = applyGatewayPolicy(selectStoredState(surviving));
-        return backup == null || keepModels
+        @Nullable ReplicatedState backup,
+        GatewayPoll gateways,
+        boolean keepModels,
+        boolean reapprove,
+        boolean acceptLostRevocations) {
+    /** {@code revoking} is true if the models of the backup lack a digest that the newest source approves. */
+    record Selection(ReplicatedState state, boolean revoking, List<String> warnings) {}
+
+    /**
+     * Returns the state, or throws if it might undo a revocation.
+     *
+     * @param surviving the state after the newest log of the controllers that answer
+     * @param majorityRunning whether a majority of them was running, so that {@code surviving} has every committed change
+     */
+    Selection selectState(@Nullable ReplicatedState surviving, boolean majorityRunning) {
+        ReplicatedState stored = selectStoredState(surviving);
+        ReplicatedState newest = applyGatewayPolicy(stored);
+        Policy policy = newest.policy().getPolicy();
+        List<String> warnings = new ArrayList<>();
+        boolean committed = majorityRunning
+                && surviving != null
+                && surviving.policy().getPolicy().equals(policy);
+        if (!committed && !gateways.provesNewest(policy)) {
+            String cause = "a digest, key or token may have been revoked after revision " + policy.getRevision()
+                    + ", the newest one found; no majority of the controllers or of the " + policy.getGatewaysCount()
+                    + " gateways confirms it (no answer from " + gateways.listMissingIds(policy) + ")";
+            if (!acceptLostRevocations) {
+                throw new ChangeRefusedException(cause + ". Connect those gateways, or add --accept-lost-revocations");
+            }
+            warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
+        }
+        stored.message().getAdminTokensList().stream()
+                .filter(token -> newest.findToken(token.getTokenSha256()) == null)
+                .forEach(token -> warnings.add("token '" + token.getName()
+                        + "' is not restored, because the gateways do not list it as valid"));
+        ReplicatedState selected = backup == null || keepModels
                 ? newest
                 : restoreModels(newest, backup.policy().getPolicy());
+        return new Selection(selected, selected.message().getLastRevokingRevision() > policy.getRevision(), warnings);
     }
 
     private ReplicatedState selectStoredState(@Nullable ReplicatedState surviving) {
@@ -42,6 +78,7 @@ record ForcedRestore(
         if (surviving != null) {
             return surviving;
         }
+        Map<String, Policy> gatewayPolicies = gateways.policiesByCluster();
         if (gatewayPolicies.size() != 1) {
             throw new ChangeRefusedException(
                     "no controller that answers has a readable log, and the running gateways hold the policies of "
@@ -54,15 +91,20 @@ record ForcedRestore(
     }
 
     private ReplicatedState applyGatewayPolicy(ReplicatedState stored) {
-        Policy policy = gatewayPolicies.get(getClusterId(stored));
-        if (policy == null || policy.getRevision() <= stored.policy().getRevision()) {
+        Policy policy = gateways.policiesByCluster().get(getClusterId(stored));
+        if (policy == null || policy.getRevision() < stored.policy().getRevision()) {
             return stored;
         }
-        return stored.applyCommand(StateCommand.newBuilder()
-                .setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
-                .setHistory(Commands.createHistoryEntry(
-                        Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"))
-                .build());
+        StateCommand.Builder command = StateCommand.newBuilder();
+        stored.message().getAdminTokensList().stream()
+                .filter(token -> !policy.getAdminTokenIdsList().contains(ReplicatedState.getTokenId(token)))
+                .forEach(token -> command.addRemovedTokens(token.getName()));
+        if (policy.getRevision() > stored.policy().getRevision()) {
+            command.setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
+                    .setHistory(Commands.createHistoryEntry(
+                            Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"));
+        }
+        return stored.applyCommand(command.build());
     }
 
     private ReplicatedState restoreModels(ReplicatedState newest, Policy restored) {

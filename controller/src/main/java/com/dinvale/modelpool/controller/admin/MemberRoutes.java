@@ -7,22 +7,15 @@ import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
-import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.Commands;
 import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
-import com.dinvale.modelpool.core.policy.PoolChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -30,11 +23,8 @@ import tools.jackson.databind.JsonNode;
 public final class MemberRoutes {
     public static final int MAX_MEMBERS = 7;
 
-    private static final long LOOKUP_TIMEOUT_SECONDS = 10;
-
     private final EpochOperations operations;
-    private final Supplier<Map<String, Policy>> gatewayPolicies;
-    private final ArtifactLookup store;
+
     private final Executor loop;
     private final Executor executor;
 
@@ -43,15 +33,7 @@ public final class MemberRoutes {
 
     record EpochView(String clusterId, long epoch, long revision, List<String> members, List<String> warnings) {}
 
-    /** {@code gatewayPolicies} blocks, and returns the newest policy that running gateways hold, by cluster id. */
-    public MemberRoutes(
-            EpochOperations operations,
-            Supplier<Map<String, Policy>> gatewayPolicies,
-            ArtifactLookup store,
-            Executor loop,
-            Executor executor) {
-        this.gatewayPolicies = gatewayPolicies;
-        this.store = store;
+    public MemberRoutes(EpochOperations operations, Executor loop, Executor executor) {
         this.operations = operations;
         this.loop = loop;
         this.executor = executor;
@@ -66,8 +48,7 @@ public final class MemberRoutes {
                 request -> CompletableFuture.completedFuture(describeEpoch(
                         operations.bootstrapCluster(Commands.createHistoryEntry(request.author(), "bootstrap")
                                 .build()))));
-        routes.addRoute(
-                "POST", "/v1/snapshot/force", request -> CompletableFuture.completedFuture(forceRestore(request)));
+
         routes.addRoute("GET", "/v1/members", _ -> {
             Map<String, MemberStatus> statuses = operations.pollStatuses();
             return CompletableFuture.completedFuture(Map.of(
@@ -112,7 +93,7 @@ public final class MemberRoutes {
         return describeEpoch(origin, List.of());
     }
 
-    private static EpochView describeEpoch(GroupOrigin origin, List<String> warnings) {
+    static EpochView describeEpoch(GroupOrigin origin, List<String> warnings) {
         Policy policy = origin.getState().getPolicy();
         return new EpochView(
                 policy.getClusterId(),
@@ -133,8 +114,7 @@ public final class MemberRoutes {
                 .thenComposeAsync(
                         successor -> writer.commitChange(
                                         request.author(),
-                                        _ -> StateCommand.newBuilder()
-                                                .setSuccessor(successor)
+                                        state -> state.createHandover(successor)
                                                 .setHistory(Commands.createHistoryEntry(
                                                         request.author(),
                                                         "set the controllers to " + listIds(members))))
@@ -174,45 +154,5 @@ public final class MemberRoutes {
                     "there would be " + members.size() + " members; expected 1 to " + MAX_MEMBERS);
         }
         return members;
-    }
-
-    private EpochView forceRestore(AdminRequest request) {
-        Backup backup = request.body().hasRemaining() ? Backup.parseTree(request.parseBody()) : null;
-        long minimumEpoch = Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2);
-        ForcedRestore restore = new ForcedRestore(
-                backup == null ? null : backup.state(),
-                gatewayPolicies.get(),
-                request.hasFlag("keep_models"),
-                request.hasFlag("reapprove"));
-        String source = backup == null
-                ? "the newest surviving state"
-                : "a backup of revision " + backup.state().policy().getRevision();
-        GroupOrigin origin = operations.forceEpoch(
-                minimumEpoch,
-                restore::selectState,
-                Commands.createHistoryEntry(request.author(), "force a new epoch from " + source)
-                        .build());
-        List<String> warnings = new ArrayList<>(checkArtifacts(origin.getState().getPolicy()));
-        if (!restore.gatewayPolicies().containsKey(origin.getState().getPolicy().getClusterId())) {
-            warnings.add(
-                    "no running gateway has reported its policy; repeat any revocation that the restored state lacks");
-        }
-        return describeEpoch(origin, warnings);
-    }
-
-    /** Returns warnings, because a restore must work without the store, and workers may have a deleted artifact cached. */
-    private List<String> checkArtifacts(Policy policy) {
-        Set<String> missing = new TreeSet<>(PoolChange.indexArtifacts(policy).keySet());
-        try {
-            missing.removeAll(store.findArtifacts(List.copyOf(missing))
-                    .orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join()
-                    .keySet());
-        } catch (CompletionException e) {
-            return List.of("the store has not answered; run 'modelpool artifacts verify' when it does");
-        }
-        return missing.stream()
-                .map(digest -> digest + " is approved, but not in the store; push it again")
-                .toList();
     }
 }

@@ -37,7 +37,6 @@ public final class PoolRoutes {
     private static final long RECONNECT_NANOS = 4_000_000_000L;
 
     private static final long CAPACITY_RETRY_MILLIS = 100;
-    private static final Set<String> PUT_PARAMETERS = Set.of("dry_run", "prune", "reapprove", "summary");
 
     private final StateWriter writer;
     private final ArtifactLookup store;
@@ -80,6 +79,10 @@ public final class PoolRoutes {
 
     public void registerRoutes(AdminRoutes routes) {
         routes.addRoute("GET", "/v1/pool", _ -> getPool());
+        routes.addRoute("GET", "/v1/fence", _ -> {
+            long revision = writer.getState().policy().getRevision();
+            return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
+        });
         routes.addRoute("PUT", "/v1/pool", request -> replacePool(request, () -> parsePool(request)));
         routes.addRoute(
                 "PUT",
@@ -158,14 +161,7 @@ public final class PoolRoutes {
 
     /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
     private CompletableFuture<ChangeResult> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
-        // A misspelled dry_run must not change the pool.
-        request.parameters().keySet().stream()
-                .filter(name -> !PUT_PARAMETERS.contains(name))
-                .findAny()
-                .ifPresent(name -> {
-                    throw new InvalidInputException("unknown query parameter '" + name
-                            + "'; the parameters are dry_run, prune, reapprove, summary");
-                });
+        request.checkParameters("dry_run", "prune", "reapprove", "summary");
         ReplicatedState state = writer.getState();
         return CompletableFuture.supplyAsync(
                         () -> {

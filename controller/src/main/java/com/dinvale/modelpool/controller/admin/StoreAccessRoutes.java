@@ -1,44 +1,118 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.artifact.store.StoreGrant;
+import com.dinvale.modelpool.controller.ControllerSettings;
+import com.dinvale.modelpool.controller.StateWriter;
+import com.dinvale.modelpool.core.lease.LeaseTiming;
+import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
-/** Tells client commands where the store is, and exchanges their admin token for a grant of the bundled store. */
+/**
+ * Stands between admin tokens and the bundled store, which knows neither named tokens nor approvals: it issues grants, and
+ * deletes artifacts. Lives for one term, and is confined to the event loop.
+ */
 public final class StoreAccessRoutes {
-    private final Map<String, String> location;
-    private final Function<StoreGrant.Access, Optional<String>> grantIssuer;
-    private final Executor executor;
+    private static final long GRANT_NANOS =
+            (long) (StoreGrant.LIFETIME.toNanos() * (1 + 2 * LeaseTiming.MAX_CLOCK_DRIFT));
 
-    /** {@code grantIssuer} blocks, and runs on {@code executor}. */
-    public StoreAccessRoutes(
-            Map<String, String> location,
-            Function<StoreGrant.Access, Optional<String>> grantIssuer,
-            Executor executor) {
-        this.location = location;
-        this.grantIssuer = grantIssuer;
+    private final ControllerSettings settings;
+    private final StateWriter writer;
+    private final NodeLoop loop;
+    private final Executor executor;
+    private final Map<String, Long> lastGrantNanosByAuthor = new HashMap<>();
+    private final long termStartNanos;
+
+    public StoreAccessRoutes(ControllerSettings settings, StateWriter writer, NodeLoop loop, Executor executor) {
+        this.settings = settings;
+        this.writer = writer;
+        this.loop = loop;
         this.executor = executor;
+        termStartNanos = loop.getNanos();
     }
 
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(location));
-        routes.addRoute("GET", "/v1/store/grant", _ -> issueGrant(StoreGrant.Access.READ));
-        routes.addRoute("POST", "/v1/store/grant", _ -> issueGrant(StoreGrant.Access.WRITE));
+        routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(settings.storeLocation()));
+        routes.addRoute("GET", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.READ));
+        routes.addRoute("POST", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.WRITE));
+        routes.addRoute("DELETE", "/v1/artifacts/{digest}", this::deleteArtifact);
     }
 
-    private CompletableFuture<?> issueGrant(StoreGrant.Access access) {
+    /** Completes when every grant that this or an earlier leader has issued to the token {@code name} has expired. */
+    CompletableFuture<Void> awaitGrantExpiry(String name) {
+        CompletableFuture<Void> expired = new CompletableFuture<>();
+        long expiryNanos = lastGrantNanosByAuthor.getOrDefault(name, termStartNanos) + GRANT_NANOS;
+        loop.schedule(Math.max(0, expiryNanos - loop.getNanos()), () -> expired.complete(null));
+        return expired;
+    }
+
+    private CompletableFuture<?> issueGrant(Author author, StoreGrant.Access access) {
+        return requestGrant(access)
+                .thenComposeAsync(
+                        grant -> readSettledState(author).thenApply(_ -> {
+                            lastGrantNanosByAuthor.put(author.name(), loop.getNanos());
+                            return Map.of("grant", grant);
+                        }),
+                        loop);
+    }
+
+    /**
+     * The grant precedes the read of the approvals, and expires in seconds. So an approval that the read misses has reset
+     * the artifact's idle time recently enough for the store to refuse, however long this process pauses.
+     */
+    private CompletableFuture<?> deleteArtifact(AdminRequest request) {
+        String digest = Digests.parseDigest(request.getParameter("digest"));
+        Duration minimumIdleTime = Duration.ofSeconds(
+                Math.max(request.getLong("min_idle_seconds", 0), ArtifactLookup.MIN_IDLE_TIME.toSeconds()));
+        return requestGrant(StoreGrant.Access.DELETE)
+                .thenComposeAsync(
+                        grant -> readSettledState(request.author())
+                                .thenApplyAsync(
+                                        state -> {
+                                            if (PoolChange.indexArtifacts(
+                                                            state.policy().getPolicy())
+                                                    .containsKey(digest)) {
+                                                throw new ChangeRefusedException(
+                                                        digest + " is approved; revoke it first");
+                                            }
+                                            return Map.of(
+                                                    "deleted",
+                                                    requireStore().deleteArtifact(digest, minimumIdleTime, grant));
+                                        },
+                                        executor),
+                        loop);
+    }
+
+    /** Reads the state after the changes that are already decided, and fails if it lacks the token of {@code author}. */
+    private CompletableFuture<ReplicatedState> readSettledState(Author author) {
+        return writer.readState().thenCompose(_ -> writer.commitChange(author, _ -> null));
+    }
+
+    private CompletableFuture<String> requestGrant(StoreGrant.Access access) {
         return CompletableFuture.supplyAsync(
-                () -> Map.of(
-                        "grant",
-                        grantIssuer
-                                .apply(access)
-                                .orElseThrow(() -> new AdminException(
-                                        409,
-                                        "the store at " + location.get("url")
-                                                + " does not accept the token in the leader's --admin-token-file"))),
+                () -> requireStore()
+                        .requestGrant(SecretFiles.readToken(settings.adminTokenFile()), access)
+                        .orElseThrow(() -> new ChangeRefusedException(
+                                "the store at " + settings.storeLocation().get("url")
+                                        + " does not accept the token in the leader's --admin-token-file")),
                 executor);
+    }
+
+    private StoreClient requireStore() {
+        StoreClient store = settings.bundledStore();
+        if (store == null) {
+            throw new ChangeRefusedException("the store is an S3 bucket; use S3 credentials of your own");
+        }
+        return store;
     }
 }

@@ -10,17 +10,16 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that begin an epoch: bootstrap, forced restore and a change of members. They block. */
@@ -73,16 +72,38 @@ public final class EpochOperations {
         }));
     }
 
-    /**
-     * Begins an epoch whose members are the controllers that answer, without proof that no change is lost.
-     *
-     * @param selectState receives the state after the newest log among them, or null if they have none
-     */
-    public GroupOrigin forceEpoch(
-            long minimumEpoch, Function<@Nullable ReplicatedState, ReplicatedState> selectState, HistoryEntry entry) {
+    /** Selects the state from which a forced epoch begins, or throws. */
+    public interface StateSelector {
+        /**
+         * Is called once before, and once after the members are stopped.
+         *
+         * @param surviving the state after the newest log among the controllers that answer; null if they have none
+         * @param majorityRunning whether a majority of its group was running
+         */
+        ReplicatedState selectState(@Nullable ReplicatedState surviving, boolean majorityRunning);
+    }
+
+    /** Gives members that have just started time to answer. */
+    public void awaitMembers() {
+        pollCondition(
+                MemberSupervisor.CALL_TIMEOUT,
+                () -> selectMissingIds(getMembers(), supervisor.pollStatuses()).isEmpty());
+    }
+
+    /** Begins an epoch whose members are the controllers that answer. */
+    public GroupOrigin forceEpoch(long minimumEpoch, StateSelector selector, HistoryEntry entry) {
         return awaitEpoch(supervisor.runExclusively(() -> {
-            Map<String, MemberStatus> statuses = supervisor.pollStatuses();
-            ReplicatedState state = selectState.apply(readNewestState(statuses));
+            Map<String, MemberStatus> before = supervisor.pollStatuses();
+            String selfId = supervisor.getStatus().getId();
+            if (getMembers().stream().noneMatch(member -> member.getId().equals(selfId))) {
+                throw new ChangeRefusedException(selfId + " is not a member; send the restore to one that is");
+            }
+            MemberStatus newest = findNewestLog(before);
+            boolean majorityRunning = newest != null && RecoveryRule.isMajorityRunning(newest.getGroup(), before);
+            // A refusal must leave the members running.
+            selector.selectState(readState(newest), majorityRunning);
+            Map<String, MemberStatus> statuses = suspendMembers(before);
+            ReplicatedState state = selector.selectState(readState(findNewestLog(statuses)), majorityRunning);
             long lastEpoch = Math.max(
                     state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT,
                     statuses.values().stream()
@@ -94,25 +115,38 @@ public final class EpochOperations {
             List<ControllerMember> members = getMembers().stream()
                     .filter(member -> statuses.containsKey(member.getId()))
                     .toList();
-            if (members.stream()
-                    .noneMatch(member ->
-                            member.getId().equals(supervisor.getStatus().getId()))) {
-                throw new ChangeRefusedException(
-                        supervisor.getStatus().getId() + " is not a member; send the restore to one that is");
-            }
+
             return beginEpoch(createGroup(epoch, members), state.moveToEpoch(epoch, entry));
         }));
     }
 
-    private @Nullable ReplicatedState readNewestState(Map<String, MemberStatus> statuses) {
-        List<MemberStatus> holders = statuses.values().stream()
+    /** Stops the Raft servers, so that they acknowledge nothing after their logs are read. Returns the final statuses. */
+    private Map<String, MemberStatus> suspendMembers(Map<String, MemberStatus> statuses) {
+        supervisor.suspendMember();
+        statuses.values().stream()
+                .filter(status -> status.hasGroup()
+                        && !status.getId().equals(supervisor.getStatus().getId()))
+                .forEach(status ->
+                        supervisor.sendCall(status.getId(), PeerRequest.Kind.SUSPEND_MEMBER, status.getGroup()));
+        Map<String, MemberStatus> suspended = supervisor.pollStatuses();
+        if (!suspended.keySet().equals(statuses.keySet())
+                || suspended.values().stream().anyMatch(status -> status.getPhase() == MemberStatus.Phase.RUNNING)) {
+            throw new OperationFailedException(
+                    "a controller has started or stopped during the restore; nothing has changed");
+        }
+        return suspended;
+    }
+
+    private static @Nullable MemberStatus findNewestLog(Map<String, MemberStatus> statuses) {
+        return statuses.values().stream()
                 .filter(status -> status.hasGroup() && status.getPhase() != MemberStatus.Phase.DAMAGED)
-                .toList();
-        MemberStatus newest = holders.stream()
                 .max(Comparator.comparing(MemberStatus::getGroup, MemberSupervisor.GROUP_ORDER)
                         .thenComparingLong(MemberStatus::getLastTerm)
                         .thenComparingLong(MemberStatus::getLastIndex))
                 .orElse(null);
+    }
+
+    private @Nullable ReplicatedState readState(@Nullable MemberStatus newest) {
         if (newest == null) {
             return null;
         }
@@ -128,9 +162,7 @@ public final class EpochOperations {
     /** Returns the group that follows {@code current}. It can start only if all of {@code members} answer, so they must now. */
     public RaftGroupSpec prepareSuccessor(RaftGroupSpec current, List<ControllerMember> members) {
         return supervisor.runExclusively(() -> {
-            List<ControllerMember> linked = new ArrayList<>(members);
-            linked.addAll(current.getMembersList());
-            supervisor.getDirectory().setMembers(linked);
+            supervisor.getDirectory().addMembers(members);
             if (!pollCondition(
                     MemberSupervisor.CALL_TIMEOUT,
                     () -> selectMissingIds(members, supervisor.pollStatuses()).isEmpty())) {
@@ -173,7 +205,7 @@ public final class EpochOperations {
         GroupOrigin origin =
                 GroupOrigin.newBuilder().setGroup(group).setState(state).build();
         try {
-            supervisor.adoptOrigin(origin);
+            supervisor.beginEpoch(origin);
         } catch (IOException e) {
             throw new OperationFailedException("cannot store epoch " + group.getEpoch() + ": " + e, e);
         }

@@ -4,14 +4,17 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses of the other controllers, and what they last said about themselves. Thread-safe. */
@@ -41,6 +44,12 @@ final class MemberDirectory {
         network.setPeers(next);
     }
 
+    /** Links to {@code members} too. */
+    void addMembers(List<ControllerMember> members) {
+        setMembers(Stream.concat(members.stream(), describeMembers(addresses.keySet()).stream())
+                .toList());
+    }
+
     /** Returns {@code ids} as members, with the addresses in use. */
     List<ControllerMember> describeMembers(Collection<String> ids) {
         return new TreeMap<>(addresses)
@@ -53,6 +62,10 @@ final class MemberDirectory {
                         .toList();
     }
 
+    Set<String> getConfiguredIds() {
+        return configuredPeers.keySet();
+    }
+
     List<ControllerMember> getConfiguredMembers() {
         return describeMembers(configuredPeers.keySet());
     }
@@ -62,13 +75,20 @@ final class MemberDirectory {
         return lastStatuses.get(id);
     }
 
-    /** Asks every other controller, and returns the answers by id. Blocks for at most {@link #POLL_TIMEOUT}. */
-    Map<String, MemberStatus> pollStatuses() {
+    /**
+     * Asks every other controller, which thereby learns of {@code ownGroup}, and returns the answers by id. Blocks for at
+     * most {@link #POLL_TIMEOUT}.
+     */
+    Map<String, MemberStatus> pollStatuses(RaftGroupSpec ownGroup) {
         Map<String, MemberStatus> answers = new ConcurrentHashMap<>();
         CompletableFuture<?>[] calls = addresses.keySet().stream()
                 .filter(id -> !id.equals(selfId))
                 .map(id -> network.sendCall(
-                                id, PeerRequest.newBuilder().setKind(PeerRequest.Kind.GET_STATUS), POLL_TIMEOUT)
+                                id,
+                                PeerRequest.newBuilder()
+                                        .setKind(PeerRequest.Kind.GET_STATUS)
+                                        .setBody(ownGroup.toByteString()),
+                                POLL_TIMEOUT)
                         .thenAccept(body -> {
                             MemberStatus status = Futures.parseBody(MemberStatus.parser(), body);
                             if (status.getId().equals(id)) {

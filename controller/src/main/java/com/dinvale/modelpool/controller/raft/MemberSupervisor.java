@@ -38,6 +38,9 @@ public final class MemberSupervisor implements AutoCloseable {
     private static final Duration RUNNING_PERIOD = Duration.ofMillis(400);
     private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+    /** Outlasts the calls with which a forced restore reads the logs. */
+    private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(15);
+
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
 
     private final MemberStatus identity;
@@ -56,6 +59,11 @@ public final class MemberSupervisor implements AutoCloseable {
     private volatile String waitCause = "starting";
     private volatile long barrierIndex = -1;
     private volatile boolean closed;
+    private volatile boolean epochStarting;
+    /** The group of a caller that counts this controller as a member of a later epoch. */
+    private volatile RaftGroupSpec announcedGroup = RaftGroupSpec.getDefaultInstance();
+
+    private long suspensionEndNanos = startNanos;
     private long catchUpStartNanos;
     private long catchUpIndex;
 
@@ -102,6 +110,7 @@ public final class MemberSupervisor implements AutoCloseable {
         RaftMember running = member;
         return (running == null ? stoppedStatus.toBuilder() : running.createStatus())
                 .mergeFrom(identity)
+                .setEpochStarting(epochStarting)
                 .setNotReadyCause(getNotReadyCause())
                 .build();
     }
@@ -144,9 +153,32 @@ public final class MemberSupervisor implements AutoCloseable {
 
     /** Returns the status of every controller that answers, this one included. */
     Map<String, MemberStatus> pollStatuses() {
-        Map<String, MemberStatus> statuses = directory.pollStatuses();
+        Map<String, MemberStatus> statuses = directory.pollStatuses(getStatus().getGroup());
         statuses.put(identity.getId(), getStatus());
         return statuses;
+    }
+
+    /** Lets a controller with an old disk and an old {@code --peers} find the current members. */
+    void recordCallerGroup(RaftGroupSpec group) {
+        if (group.getEpoch() > stoppedStatus.getGroup().getEpoch()
+                && group.getMembersList().stream()
+                        .anyMatch(other -> other.getId().equals(identity.getId()))) {
+            announcedGroup = group;
+        }
+    }
+
+    /** Stops the Raft server until a new epoch begins, or {@link #SUSPENSION_TIMEOUT} has passed. */
+    void suspendMember() {
+        lock.lock();
+        try {
+            suspensionEndNanos = System.nanoTime() + SUSPENSION_TIMEOUT.toNanos();
+            setWaitCause("a forced restore is under way");
+            stopMember();
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot stop the Raft server: " + e, e);
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Runs {@code operation} between two steps of the supervisor. */
@@ -165,7 +197,7 @@ public final class MemberSupervisor implements AutoCloseable {
             // Gives the reply to the change of members time to leave.
             LockSupport.parkNanos(RUNNING_PERIOD.toNanos());
             ControllerState sealed = running.getState().message();
-            adoptOrigin(GroupOrigin.newBuilder()
+            beginEpoch(GroupOrigin.newBuilder()
                     .setGroup(sealed.getSuccessor())
                     .setState(sealed.toBuilder().clearSuccessor())
                     .build());
@@ -175,8 +207,14 @@ public final class MemberSupervisor implements AutoCloseable {
             stopMember();
             LockSupport.parkNanos(RESTART_DELAY.toNanos());
         }
+        if (announcedGroup.getEpoch() > stoppedStatus.getGroup().getEpoch()) {
+            directory.addMembers(announcedGroup.getMembersList());
+        }
         long pollNanos = System.nanoTime();
         Map<String, MemberStatus> statuses = pollStatuses();
+        epochStarting &= statuses.values().stream()
+                .noneMatch(status ->
+                        RecoveryRule.holdsGroup(status, stoppedStatus.getGroup()) && status.getLastTerm() > 0);
         GroupOrigin origin = selectOrigin(statuses);
         if (origin == null) {
             setWaitCause("no controller that answers has a policy; for a new cluster, run 'modelpool bootstrap';"
@@ -187,9 +225,10 @@ public final class MemberSupervisor implements AutoCloseable {
                         Objects.requireNonNull(statuses.get(identity.getId())).getLeaderId());
             }
             checkCatchUp(member);
-        } else {
+        } else if (pollNanos - suspensionEndNanos >= 0 || !origin.getGroup().equals(stoppedStatus.getGroup())) {
             statuses.put(identity.getId(), getStatus());
-            RecoveryRule.Decision decision = RecoveryRule.decideStart(identity.getId(), origin.getGroup(), statuses);
+            RecoveryRule.Decision decision = RecoveryRule.decideStart(
+                    identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
             setWaitCause(decision.cause());
             if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER) {
                 startAfterBarrier(origin, statuses);
@@ -234,9 +273,17 @@ public final class MemberSupervisor implements AutoCloseable {
         return origin;
     }
 
+    /** Joins a group that this process has just created, so that no later epoch exists. */
+    void beginEpoch(GroupOrigin origin) throws IOException {
+        adoptOrigin(origin);
+        epochStarting = true;
+    }
+
     /** Leaves the current group for that of {@code origin}. The files of earlier epochs stay on the disk. */
-    void adoptOrigin(GroupOrigin origin) throws IOException {
+    private void adoptOrigin(GroupOrigin origin) throws IOException {
         stopMember();
+        epochStarting = false;
+        suspensionEndNanos = startNanos;
         openStorage(GroupStorage.create(dataDirectory, origin));
         LOG.info(
                 "joined epoch {} of cluster {}",
@@ -356,7 +403,7 @@ public final class MemberSupervisor implements AutoCloseable {
             return;
         }
         if (running.getLeadingTerm() != 0) {
-            directory.pollStatuses().values().stream()
+            directory.pollStatuses(running.getGroup()).values().stream()
                     .filter(status -> RecoveryRule.holdsGroup(status, running.getGroup())
                             && status.getNotReadyCause().isEmpty())
                     .findFirst()

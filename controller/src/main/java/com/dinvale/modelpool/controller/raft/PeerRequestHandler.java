@@ -2,6 +2,7 @@ package com.dinvale.modelpool.controller.raft;
 
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
@@ -28,8 +29,13 @@ public final class PeerRequestHandler {
 
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
         return switch (request.getKind()) {
-            case GET_STATUS ->
-                CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
+            case GET_STATUS -> {
+                supervisor.recordCallerGroup(Futures.parseBody(RaftGroupSpec.parser(), request.getBody()));
+                yield CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
+            }
+            case SUSPEND_MEMBER ->
+                CompletableFuture.runAsync(supervisor::suspendMember, Thread::startVirtualThread)
+                        .thenApply(_ -> ByteString.EMPTY);
             case GET_ORIGIN ->
                 CompletableFuture.completedFuture(
                         supervisor.requireStorage().origin().toByteString());

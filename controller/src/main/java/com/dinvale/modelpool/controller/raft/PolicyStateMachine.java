@@ -4,6 +4,8 @@ import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -25,6 +27,7 @@ final class PolicyStateMachine extends BaseStateMachine {
     private static final Message ACCEPTED = Message.valueOf("accepted");
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private Path snapshotDirectory = Path.of("");
     private volatile ReplicatedState state;
     private volatile @Nullable Throwable logFailure;
 
@@ -63,6 +66,8 @@ final class PolicyStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
+        snapshotDirectory = raftStorage.getStorageDir().getStateMachineDir().toPath();
+        deleteMd5Files();
         storage.init(raftStorage);
         reinitialize();
     }
@@ -73,17 +78,31 @@ final class PolicyStateMachine extends BaseStateMachine {
         getLifeCycle()
                 .startAndTransition(
                         () -> {
+                            deleteMd5Files();
                             SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
                             if (snapshot != null) {
                                 Path file = snapshot.getFile().getPath();
                                 StateFiles.syncPath(file);
-                                StateFiles.syncPath(file.resolveSibling("."));
+                                StateFiles.syncPath(snapshotDirectory);
+                                StateFiles.syncPath(snapshotDirectory.resolve(".."));
                                 state = ReplicatedState.parseState(
                                         StateFiles.readMessage(file, ControllerState.parser()));
                                 setLastAppliedTermIndex(snapshot.getTermIndex());
                             }
                         },
                         IOException.class);
+    }
+
+    /**
+     * Ratis writes an MD5 file beside each snapshot that it receives. It then prefers that snapshot to newer ones without
+     * such a file, and deletes none of those. {@link StateFiles} has a checksum of its own.
+     */
+    private void deleteMd5Files() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(snapshotDirectory, "*.md5")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
     }
 
     /** After one failed write, Ratis fails every later one, but keeps running. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
  *   <li>Fewer run, and every member has answered: exactly a majority starts, newest logs first. A leader then needs the
  *       vote of the newest log.
  * </ul>
+ *
+ * <p>The list of members is itself on that disk, and may be of an earlier epoch. So the second way also needs an answer
+ * from every configured peer, unless a running process has just created the epoch.
  */
 public final class RecoveryRule {
     private static final Comparator<MemberStatus> NEWEST_FIRST = Comparator.comparingLong(MemberStatus::getLastTerm)
@@ -67,8 +71,25 @@ public final class RecoveryRule {
                 && disconnected.getFirst().getId().equals(selfId);
     }
 
-    /** {@code statuses} holds the answers to one poll by member id, that of {@code selfId} included. */
-    public static Decision decideStart(String selfId, RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+    /** Returns whether a majority of the group runs. Those members then hold every committed entry. */
+    public static boolean isMajorityRunning(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return countRunningMembers(group, statuses) >= getMajority(group);
+    }
+
+    private static long countRunningMembers(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return statuses.values().stream()
+                .filter(status -> holdsGroup(status, group) && status.getPhase() == MemberStatus.Phase.RUNNING)
+                .count();
+    }
+
+    /**
+     * Decides what the waiting member {@code selfId} does next.
+     *
+     * @param peerIds the controllers of {@code --peers}
+     * @param statuses the answers to one poll by id, that of {@code selfId} included
+     */
+    public static Decision decideStart(
+            String selfId, RaftGroupSpec group, Set<String> peerIds, Map<String, MemberStatus> statuses) {
         List<String> ids =
                 group.getMembersList().stream().map(ControllerMember::getId).toList();
         if (!ids.contains(selfId)) {
@@ -82,9 +103,7 @@ public final class RecoveryRule {
         List<MemberStatus> holders = answers.stream()
                 .filter(status -> holdsGroup(status, group) && status.getPhase() != MemberStatus.Phase.DAMAGED)
                 .toList();
-        long runningCount = holders.stream()
-                .filter(status -> status.getPhase() == MemberStatus.Phase.RUNNING)
-                .count();
+        long runningCount = countRunningMembers(group, statuses);
         if (runningCount >= majority) {
             return new Decision(
                     Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
@@ -97,6 +116,18 @@ public final class RecoveryRule {
                                     .filter(id -> !statuses.containsKey(id))
                                     .toList()
                             + " may hold the only copy of an acknowledged change; start them, or see 'modelpool snapshot restore --force'");
+        }
+        List<String> silentPeerIds = peerIds.stream()
+                .filter(id -> !statuses.containsKey(id))
+                .sorted()
+                .toList();
+        if (!silentPeerIds.isEmpty()
+                && statuses.values().stream()
+                        .noneMatch(status -> holdsGroup(status, group) && status.getEpochStarting())) {
+            return new Decision(
+                    Action.WAIT,
+                    "--peers has " + silentPeerIds + ", which may be members of a later epoch than " + group.getEpoch()
+                            + "; start them, or remove them from --peers if they are gone for good");
         }
         List<String> lostIds = answers.stream()
                 .filter(status -> !holders.contains(status))

@@ -9,12 +9,16 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.StateCommandOrBuilder;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
     /** Of states and commands. */
     public static final int FORMAT_VERSION = 1;
-    /** The epoch is above this bit in terms, and in revisions after a forced restore. */
+    /** The epoch is above this bit in terms and revisions. */
     public static final int EPOCH_SHIFT = 40;
 
     public static final int MAX_HISTORY_ENTRIES = 1000;
@@ -79,12 +83,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
             nextPolicy = policy.applyUpdate(command.getPolicyUpdate());
             recordPolicy(nextPolicy, next);
         }
-        List<AdminToken> tokens = Stream.concat(
-                        message.getAdminTokensList().stream()
-                                .filter(token -> !command.getRemovedTokensList().contains(token.getName())),
-                        command.getAddedTokensList().stream())
-                .toList();
-        next.clearAdminTokens().addAllAdminTokens(tokens);
+        next.clearAdminTokens().addAllAdminTokens(listTokensAfter(command));
         if (command.hasSuccessor()) {
             next.setSuccessor(command.getSuccessor());
         }
@@ -95,6 +94,47 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
             recordHistory(command.getHistory(), next);
         }
         return new ReplicatedState(next.build(), nextPolicy);
+    }
+
+    private List<AdminToken> listTokensAfter(StateCommandOrBuilder command) {
+        return Stream.concat(
+                        message.getAdminTokensList().stream()
+                                .filter(token -> !command.getRemovedTokensList().contains(token.getName())),
+                        command.getAddedTokensList().stream())
+                .toList();
+    }
+
+    /** Returns the value that stands for {@code token} in {@code Policy.admin_token_ids}. */
+    public static long getTokenId(AdminToken token) {
+        return token.getTokenSha256().asReadOnlyByteBuffer().getLong();
+    }
+
+    /** Adds a revision to {@code command}, unless the policy lists exactly the tokens that exist after it. */
+    public StateCommand.Builder addTokenIds(StateCommand.Builder command) {
+        List<Long> tokenIds = listTokensAfter(command).stream()
+                .map(ReplicatedState::getTokenId)
+                .toList();
+        return tokenIds.equals(policy.getPolicy().getAdminTokenIdsList())
+                ? command
+                : command.setPolicyUpdate(createUpdate(policy.getPolicy().toBuilder()
+                        .setRevision(policy.getRevision() + 1)
+                        .clearAdminTokenIds()
+                        .addAllAdminTokenIds(tokenIds)));
+    }
+
+    private PolicyUpdate createUpdate(Policy.Builder next) {
+        return new PolicySnapshot(next.build()).createUpdate(policy);
+    }
+
+    /**
+     * Returns the command that ends this group. It also raises the revision, so that nodes prefer the successor's policy
+     * to any that a member with an old disk might still derive from this one.
+     */
+    public StateCommand.Builder createHandover(RaftGroupSpec successor) {
+        return StateCommand.newBuilder()
+                .setSuccessor(successor)
+                .setPolicyUpdate(
+                        createUpdate(policy.getPolicy().toBuilder().setRevision(successor.getEpoch() << EPOCH_SHIFT)));
     }
 
     /** Returns this state as the start of {@code epoch}: newer than any earlier revision, and not yet fenced. */
@@ -136,6 +176,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
                         .getPolicy()
                         .getClientKeysList()
                         .equals(policy.getPolicy().getClientKeysList())
+                || !new HashSet<>(nextPolicy.getPolicy().getAdminTokenIdsList())
+                        .containsAll(policy.getPolicy().getAdminTokenIdsList())
                 || !listGatewayIds(nextPolicy).equals(listGatewayIds(policy))) {
             next.setLastRevokingRevision(nextPolicy.getRevision());
         }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,7 +67,7 @@ class RecoveryRuleTest {
             for (int step = 0; step < 200; step++) {
                 String id = "c" + random.nextInt(memberCount);
                 if (statuses.get(id).getPhase() == Phase.WAITING
-                        && RecoveryRule.decideStart(id, group, polls.get(random.nextInt(polls.size())))
+                        && RecoveryRule.decideStart(id, group, Set.of(), polls.get(random.nextInt(polls.size())))
                                         .action()
                                 == Action.START) {
                     statuses.put(
@@ -83,7 +84,8 @@ class RecoveryRuleTest {
                     .toList();
             MemberStatus newest = statuses.values().stream().max(LOG_ORDER).orElseThrow();
             assertThat(running).hasSize(majority).anyMatch(status -> LOG_ORDER.compare(status, newest) == 0);
-            assertThat(RecoveryRule.decideStart("c0", group, statuses).action()).isEqualTo(Action.START_AFTER_BARRIER);
+            assertThat(RecoveryRule.decideStart("c0", group, Set.of(), statuses).action())
+                    .isEqualTo(Action.START_AFTER_BARRIER);
         }
     }
 
@@ -117,6 +119,27 @@ class RecoveryRuleTest {
     }
 
     @Test
+    void storedGroupNeedsEveryConfiguredPeerUnlessItWasJustCreated() {
+        RaftGroupSpec group = createGroup(1);
+        Set<String> peerIds = Set.of("c0", "c1", "c2");
+        MemberStatus stored =
+                MemberStatus.newBuilder().setId("c0").setGroup(group).build();
+        MemberStatus created = stored.toBuilder().setEpochStarting(true).build();
+
+        assertThat(RecoveryRule.decideStart("c0", group, peerIds, Map.of("c0", stored)))
+                .extracting(
+                        RecoveryRule.Decision::action,
+                        decision -> decision.cause().contains("[c1, c2]"))
+                .containsExactly(Action.WAIT, true);
+        assertThat(RecoveryRule.decideStart("c0", group, Set.of("c0"), Map.of("c0", stored))
+                        .action())
+                .isEqualTo(Action.START);
+        assertThat(RecoveryRule.decideStart("c0", group, peerIds, Map.of("c0", created))
+                        .action())
+                .isEqualTo(Action.START);
+    }
+
+    @Test
     void oneMemberReplacesALeaderThatAMajorityCannotReach() {
         RaftGroupSpec group = createGroup(3);
         MemberStatus first = MemberStatus.newBuilder()
@@ -142,7 +165,7 @@ class RecoveryRuleTest {
 
     private static void assertWaits(
             String id, RaftGroupSpec group, Map<String, MemberStatus> statuses, String expectedCause) {
-        RecoveryRule.Decision decision = RecoveryRule.decideStart(id, group, statuses);
+        RecoveryRule.Decision decision = RecoveryRule.decideStart(id, group, Set.of(), statuses);
         assertThat(decision.action()).isEqualTo(Action.WAIT);
         assertThat(decision.cause()).contains(expectedCause);
     }
