@@ -2,16 +2,27 @@ package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+import com.dinvale.modelpool.api.proto.QuotaPressure;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.gateway.GatewayCore;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
 import java.util.*;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway: the production {@link GatewayCoordinator}, and in a run with workers the production router. */
+/** A gateway: the production {@link GatewayCore} over modelled links. */
 final class GatewayNode extends Node {
-    private @Nullable Life life;
+    private @Nullable Incarnation incarnation;
 
     GatewayNode(World world, String id) {
         super(world, id);
@@ -19,29 +30,29 @@ final class GatewayNode extends Node {
 
     @Nullable
     GatewayCoordinator getCoordinator() {
-        return life == null ? null : life.coordinator;
+        return incarnation == null ? null : incarnation.coordinator;
     }
 
     /** The gateway must be running. */
     QuotaManager getQuotas() {
-        return Objects.requireNonNull(life).coordinator.getQuotas();
+        return Objects.requireNonNull(incarnation).coordinator.getQuotas();
     }
 
     boolean hasLease() {
-        return life != null && life.coordinator.hasLease();
+        return incarnation != null && incarnation.coordinator.hasLease();
     }
 
     long getRevision() {
-        return life == null ? 0 : life.getPolicyRevision();
+        return incarnation == null ? 0 : incarnation.getPolicyRevision();
     }
 
     int getKnownWorkerCount() {
-        return life == null ? 0 : life.workerIds.size();
+        return incarnation == null ? 0 : incarnation.workers.getKnownWorkerCount();
     }
 
     /** Asks for one token, if the gateway can serve, and tells {@code onDecision} whether it was granted. */
     void requestToken(String model, Consumer<Boolean> onDecision) {
-        Life current = life;
+        Incarnation current = incarnation;
         if (current != null) {
             current.process.deliverMessage(() -> current.requestToken(model, onDecision));
         }
@@ -49,30 +60,34 @@ final class GatewayNode extends Node {
 
     /** Sends a request through the router; in a run without workers, it only asks for a token. */
     void sendRequest(String model) {
-        Life current = life;
-        if (current != null && current.requestPath != null) {
-            RequestPath requestPath = current.requestPath;
-            current.process.deliverMessage(() -> requestPath.startRequest(model));
+        Incarnation current = incarnation;
+        if (current != null && !world.workers.isEmpty()) {
+            current.process.deliverMessage(() -> current.core
+                    .getRouter()
+                    .startCall(new ClientCall(
+                            current.process,
+                            model,
+                            current.coordinator.getPolicy().findModel(model))));
         } else {
             requestToken(model, _ -> {});
         }
     }
 
     void startDrain() {
-        Life current = life;
+        Incarnation current = incarnation;
         if (current != null) {
-            current.process.deliverMessage(current.coordinator::startDrain);
+            current.process.deliverMessage(current.core::startDrain);
         }
     }
 
     @Override
     void onStarted(NodeProcess started) {
-        life = new Life(started);
+        incarnation = new Incarnation(started);
     }
 
     @Override
     void onKilled() {
-        life = null;
+        incarnation = null;
     }
 
     /** Plants {@link PlantedBug#WHOLE_SHARE_LOAN}. */
@@ -88,19 +103,26 @@ final class GatewayNode extends Node {
         return changed.build();
     }
 
-    private final class Life implements GatewayCoordinator.Host, ControlLink.Listener {
+    private final class Incarnation implements GatewayCore.Host<String>, ControlLink.Listener {
         private final NodeProcess process;
         private final ControlLink link;
         private final GatewayCoordinator coordinator;
-        private final Set<String> workerIds = new HashSet<>();
-        private final @Nullable RequestPath requestPath;
+        private final GatewayCore<String> core;
+        private final WorkerLinks workers;
         private long appliedRevision;
 
-        Life(NodeProcess process) {
+        Incarnation(NodeProcess process) {
             this.process = process;
             link = new ControlLink(process, this);
-            coordinator = new GatewayCoordinator(id, id, world.random.nextLong(1, Long.MAX_VALUE), process, this);
-            requestPath = world.workers.isEmpty() ? null : new RequestPath(process, coordinator, link, workerIds);
+            core = new GatewayCore<>(
+                    RoutingOptions.createDefault(id),
+                    id,
+                    world.random.nextLong(1, Long.MAX_VALUE),
+                    process,
+                    world.random,
+                    this);
+            coordinator = core.getCoordinator();
+            workers = new WorkerLinks(process, core.getRouter());
         }
 
         void requestToken(String model, Consumer<Boolean> onDecision) {
@@ -125,8 +147,8 @@ final class GatewayNode extends Node {
         }
 
         @Override
-        public void sendToLeader(LeaseRequestMessage message) {
-            link.sendMessage(NodeMessage.newBuilder().setLease(message));
+        public void sendToLeader(NodeMessage.Builder message) {
+            link.sendMessage(message);
         }
 
         @Override
@@ -147,11 +169,11 @@ final class GatewayNode extends Node {
             world.network.sendDatagram(
                     GatewayNode.this,
                     peer,
-                    () -> Objects.requireNonNull(peer.getCoordinator()).onPeerMessage(sent));
+                    () -> Objects.requireNonNull(peer.incarnation).core.onPeerMessage(sent));
         }
 
         @Override
-        public void onPolicy(PolicySnapshot policy) {
+        public void onPolicy(PolicySnapshot policy, List<GatewayMember> peers) {
             world.traceEvent(() -> id + " applies revision " + policy.getRevision());
             if (policy.getRevision() <= appliedRevision) {
                 throw new ViolationException(
@@ -159,16 +181,35 @@ final class GatewayNode extends Node {
             }
             appliedRevision = policy.getRevision();
             world.checker.recordPolicyInUse(policy);
-            if (requestPath != null) {
-                requestPath.applyPolicy(policy);
-            }
         }
 
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
-            changes.getRemovedWorkerIdsList().forEach(workerIds::remove);
-            changes.getAddedList().forEach(worker -> workerIds.add(worker.getWorkerId()));
+            workers.applyDirectory(changes);
         }
+
+        @Override
+        public boolean isMissingWorkers() {
+            return workers.isMissingWorkers();
+        }
+
+        @Override
+        public boolean isReady() {
+            return coordinator.hasLease() && !core.getRouter().isDraining();
+        }
+
+        @Override
+        public void onEjectionChanged(boolean ejected, String cause) {
+            world.traceEvent(() -> id + (ejected ? " is ejected: " : " is preferred again: ") + cause);
+        }
+
+        @Override
+        public int getPayloadBytes(String payload) {
+            return payload.length();
+        }
+
+        @Override
+        public void releasePayload(String payload) {}
 
         @Override
         public long getPolicyRevision() {
@@ -182,7 +223,7 @@ final class GatewayNode extends Node {
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
-            coordinator.onLeaderMessage(message);
+            core.onLeaderMessage(message);
         }
 
         @Override

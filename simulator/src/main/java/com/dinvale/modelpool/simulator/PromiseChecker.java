@@ -178,6 +178,11 @@ final class PromiseChecker {
             replied = true;
         }
 
+        /** A cancelled request must get no reply from now on. */
+        void recordCancellation() {
+            replied = true;
+        }
+
         void recordFallback(String message) {
             if (requiresCriticalResults && model.equals(Operator.CRITICAL_MODEL)) {
                 throw new ViolationException("P2", this + " was admitted, but got " + message);

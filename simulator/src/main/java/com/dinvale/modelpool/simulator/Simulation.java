@@ -156,6 +156,7 @@ public final class Simulation {
 
     private void runFaultPhase() {
         world.network.reordering = true;
+        world.unusualRequestChance = 0.2;
         world.network.lossChance = world.selectRandom(List.of(0.0, 0.01, 0.2));
         world.network.stallChance = world.selectRandom(List.of(0.0, 0.001, 0.02));
         double faultChance = world.selectRandom(List.of(0.05, 0.1, 0.25));

@@ -27,6 +27,9 @@ final class World {
     /** The largest relative error of a clock's rate. */
     double maxDrift;
 
+    /** The chance that a request does something unusual, such as naming a version or cancelling. */
+    double unusualRequestChance;
+
     long eventCount;
 
     /** Covers the time and the node of every event, so equal values mean equal runs. */

@@ -237,7 +237,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     private void setTimeout(long timeoutNanos, Runnable task) {
         cancelTimeout();
         if (route.hedging && isPending()) {
-            timer = model.gateway.detectorClock.schedule(timeoutNanos, task);
+            timer = model.gateway.scheduleTimeout(timeoutNanos, task);
         }
     }
 

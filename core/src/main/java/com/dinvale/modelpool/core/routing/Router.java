@@ -179,6 +179,11 @@ public final class Router<P> {
         draining = true;
     }
 
+    /** Whether the approval lease is valid at this instant. */
+    public boolean hasLease() {
+        return shared.host().hasLease();
+    }
+
     public boolean isDraining() {
         return draining;
     }
@@ -204,6 +209,6 @@ public final class Router<P> {
     /** Stops the periodic timers. */
     public void close() {
         shared.demand().close();
-        context.detectorClock.close();
+        context.close();
     }
 }

@@ -3,10 +3,9 @@ package com.dinvale.modelpool.core.routing;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.quota.TokenCallback;
-import java.util.Objects;
 
 /** What a {@link Router} needs from the gateway around it. */
-public interface RouterHost<P> {
+public interface RouterHost<P> extends PayloadHost<P> {
     /** Whether the approval lease is valid at this instant. */
     boolean hasLease();
 
@@ -19,14 +18,4 @@ public interface RouterHost<P> {
     void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
 
     void reportDemand(DemandReport report);
-
-    int getPayloadBytes(P payload);
-
-    /** Returns a checksum of the contents of {@code payload}. */
-    default long computeChecksum(P payload) {
-        return Objects.hashCode(payload);
-    }
-
-    /** Frees inputs that {@link CallHandle#submitInputs} took over. */
-    void releasePayload(P payload);
 }

@@ -164,7 +164,7 @@ final class WorkerSession<P> {
         long sinceNanos = context.scheduler.getNanos();
         sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createId())));
         livenessTimer.cancel();
-        livenessTimer = context.detectorClock.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
+        livenessTimer = context.scheduleTimeout(THRESHOLDS.silenceTimeoutNanos(), () -> {
             awaitingLiveness = false;
             if (isSilentSince(sinceNanos - 1)) {
                 onDead.run();

@@ -53,7 +53,9 @@ final class FairOrder<P> {
 
     /** Returns how many queued attempts of {@code other} get a shared slot before the next one of {@code replica}. */
     int countPreceding(SlotReplica<P> other, SlotReplica<P> replica) {
-        if (other == replica || other.queue.isEmpty()) {
+        if (other == replica
+                || other.queue.isEmpty()
+                || other.queue.element().dispatch.getMode() == DispatchMode.START_EXCLUSIVE) {
             return 0;
         }
         int rankDifference = getRank(other) - getRank(replica);

@@ -121,7 +121,7 @@ public final class ReplicaHealth {
         if (probeTimer == null && !closed) {
             long sentNanos = model.gateway.scheduler.getNanos();
             listener.sendProbe();
-            probeTimer = model.gateway.detectorClock.schedule(
+            probeTimer = model.gateway.scheduleTimeout(
                     THRESHOLDS.reportIntervalNanos() / 2 + model.getReplyTimeoutNanos(),
                     () -> listener.onProbeOverdue(sentNanos));
         }

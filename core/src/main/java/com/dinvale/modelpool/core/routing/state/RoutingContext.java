@@ -9,19 +9,20 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The clocks, the policy and the measurements that all models and workers of one router share. */
 public final class RoutingContext {
     public final Scheduler scheduler;
-
-    /** For timeouts of workers, whose replies may be unread in a socket after this gateway has been paused. */
-    public final PauseAwareClock detectorClock;
 
     public final RandomGenerator random;
     public final String gatewayId;
 
     /** From a dispatch to its start notice, and the transit time of a result. */
     public final DurationEstimator roundTrip = new DurationEstimator();
+
+    /** Ticks only in a gateway that has needed it. */
+    private @Nullable PauseAwareClock pauseAwareClock;
 
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private List<String> gatewayIds = List.of();
@@ -30,7 +31,20 @@ public final class RoutingContext {
         this.scheduler = scheduler;
         this.random = random;
         this.gatewayId = gatewayId;
-        detectorClock = new PauseAwareClock(scheduler, THRESHOLDS.clockPeriodNanos());
+    }
+
+    /** Schedules a timeout of a worker, whose replies may be unread in a socket after this gateway has been paused. */
+    public Scheduler.Timer scheduleTimeout(long timeoutNanos, Runnable task) {
+        if (pauseAwareClock == null) {
+            pauseAwareClock = new PauseAwareClock(scheduler, THRESHOLDS.clockPeriodNanos());
+        }
+        return pauseAwareClock.schedule(timeoutNanos, task);
+    }
+
+    public void close() {
+        if (pauseAwareClock != null) {
+            pauseAwareClock.close();
+        }
     }
 
     public PolicySnapshot getPolicy() {

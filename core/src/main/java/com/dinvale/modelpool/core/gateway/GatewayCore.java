@@ -1,0 +1,177 @@
+package com.dinvale.modelpool.core.gateway;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.core.quota.QuotaManager;
+import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.core.routing.PayloadHost;
+import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.core.routing.RouterHost;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.core.routing.health.SlowGatewayDetector;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * A gateway without its sockets: the router, the coordinator with its lease and quotas, and the detector of its own
+ * slowness. Confined to the scheduler's thread.
+ *
+ * @param <P> payloads: input and output tensors
+ */
+public final class GatewayCore<P> {
+    /** The links around the core. A message that cannot be sent is dropped. */
+    public interface Host<P> extends PayloadHost<P>, SlowGatewayDetector.Host {
+        void sendToLeader(NodeMessage.Builder message);
+
+        void sendToPeer(String gatewayId, PeerMessage message);
+
+        /** The router has applied {@code policy}, whose other gateways are {@code peers}. */
+        void onPolicy(PolicySnapshot policy, List<GatewayMember> peers);
+
+        /** The host dials these workers and passes their links to the router. Entries may repeat known workers. */
+        void onWorkerDirectory(WorkerDirectory changes);
+
+        /** Whether this gateway lacks links to so many workers that another gateway may serve better. */
+        boolean isMissingWorkers();
+    }
+
+    private final String gatewayId;
+    private final Host<P> host;
+    private final Router<P> router;
+    private final SlowGatewayDetector slowDetector;
+    private final GatewayCoordinator coordinator;
+
+    /** {@code incarnation} is random, not 0, and new in every process. */
+    public GatewayCore(
+            RoutingOptions options,
+            String linkAddress,
+            long incarnation,
+            Scheduler scheduler,
+            RandomGenerator random,
+            Host<P> host) {
+        this.host = host;
+        gatewayId = options.gatewayId();
+        router = new Router<>(scheduler, random, new RoutingSide(), options);
+        slowDetector = new SlowGatewayDetector(scheduler, host);
+        coordinator = new GatewayCoordinator(gatewayId, linkAddress, incarnation, scheduler, new CoordinationSide());
+    }
+
+    public Router<P> getRouter() {
+        return router;
+    }
+
+    /** Returns the coordinator, for its state and for the events of the leader's link other than messages. */
+    public GatewayCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    public SlowGatewayDetector getSlowDetector() {
+        return slowDetector;
+    }
+
+    public void onLeaderMessage(ControllerMessage message) {
+        coordinator.onLeaderMessage(message);
+        if (message.hasBlockedModels()) {
+            router.applyBlockedModels(message.getBlockedModels());
+        }
+    }
+
+    public void onPeerMessage(PeerMessage message) {
+        coordinator.onPeerMessage(message);
+        slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
+    }
+
+    /** Refuses further requests, and hands this gateway's quota shares to the others. */
+    public void startDrain() {
+        router.startDrain();
+        coordinator.startDrain();
+    }
+
+    /** Stops the periodic timers. */
+    public void close() {
+        router.close();
+        coordinator.close();
+        slowDetector.close();
+    }
+
+    private final class RoutingSide implements RouterHost<P> {
+        @Override
+        public boolean hasLease() {
+            return coordinator.hasLease();
+        }
+
+        @Override
+        public boolean isImpaired() {
+            return coordinator.isImpaired() || host.isMissingWorkers();
+        }
+
+        @Override
+        public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
+            QuotaManager quotas = coordinator.getQuotas();
+            if (duplicate) {
+                quotas.acquireSpareToken(model.getName(), callback);
+            } else {
+                quotas.acquireToken(model.getName(), callback);
+            }
+        }
+
+        @Override
+        public void reportDemand(DemandReport report) {
+            host.sendToLeader(NodeMessage.newBuilder().setDemandReport(report));
+        }
+
+        @Override
+        public int getPayloadBytes(P payload) {
+            return host.getPayloadBytes(payload);
+        }
+
+        @Override
+        public long computeChecksum(P payload) {
+            return host.computeChecksum(payload);
+        }
+
+        @Override
+        public void releasePayload(P payload) {
+            host.releasePayload(payload);
+        }
+    }
+
+    private final class CoordinationSide implements GatewayCoordinator.Host {
+        @Override
+        public void sendToLeader(LeaseRequestMessage message) {
+            host.sendToLeader(NodeMessage.newBuilder().setLease(message));
+        }
+
+        @Override
+        public void sendToPeer(String peerId, PeerMessage message) {
+            host.sendToPeer(
+                    peerId,
+                    message.toBuilder().setHealth(slowDetector.getHealth()).build());
+        }
+
+        @Override
+        public void onPolicy(PolicySnapshot policy) {
+            router.applyPolicy(policy);
+            List<GatewayMember> peers = policy.getPolicy().getGatewaysList().stream()
+                    .filter(member -> !member.getId().equals(gatewayId))
+                    .toList();
+            slowDetector.setPeerIds(peers.stream().map(GatewayMember::getId).collect(Collectors.toSet()));
+            host.onPolicy(policy, peers);
+        }
+
+        @Override
+        public void onWorkerDirectory(WorkerDirectory changes) {
+            host.onWorkerDirectory(changes);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package com.dinvale.modelpool.simulator;
+
+import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.routing.CallHandle;
+import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.core.routing.InferenceCall;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request, and the front end that carries it. Most are plain; the others do one unusual thing each. */
+final class ClientCall implements InferenceCall<String> {
+    private enum Behaviour {
+        PLAIN,
+        NAMES_VERSION,
+        NAMES_UNKNOWN_MODEL,
+        DUPLICATE,
+        SHORT_TIMEOUT,
+        SLOW_UPLOAD,
+        INVALID_TENSORS,
+        CANCELS
+    }
+
+    private final NodeProcess process;
+    private final World world;
+    private final String modelName;
+    private final Behaviour behaviour;
+    private final long arrivalNanos;
+    private final PromiseChecker.Request request;
+    private String version = "";
+    private long timeoutNanos = Long.MAX_VALUE;
+
+    /** {@code model} is null if the gateway's policy lacks {@code modelName}. */
+    ClientCall(NodeProcess process, String modelName, @Nullable ModelPolicy model) {
+        this.process = process;
+        this.modelName = modelName;
+        world = process.node.world;
+        arrivalNanos = process.getNanos();
+        request = world.checker.startRequest(process, modelName, model == null ? 0 : model.getDeadlineNanos());
+        behaviour = world.drawChance(world.unusualRequestChance)
+                ? world.selectRandom(List.of(Behaviour.values()))
+                : Behaviour.PLAIN;
+        if (behaviour == Behaviour.NAMES_VERSION && model != null && model.getApprovedCount() > 0) {
+            version = world.drawChance(0.1)
+                    ? "unknown"
+                    : world.selectRandom(model.getApprovedList()).getDigest();
+        } else if (behaviour == Behaviour.SHORT_TIMEOUT) {
+            timeoutNanos = world.random.nextLong(60 * World.MILLISECOND);
+        }
+    }
+
+    @Override
+    public String getModelName() {
+        return behaviour == Behaviour.NAMES_UNKNOWN_MODEL ? "unknown" : modelName;
+    }
+
+    @Override
+    public String getModelVersion() {
+        return version;
+    }
+
+    @Override
+    public boolean isDuplicate() {
+        return behaviour == Behaviour.DUPLICATE;
+    }
+
+    @Override
+    public long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+
+    @Override
+    public void onAdmitted(CallHandle<String> handle) {
+        world.checker.recordAdmission(modelName);
+        switch (behaviour) {
+            case INVALID_TENSORS -> handle.rejectInputs(Failure.createInvalid(Reason.BAD_REQUEST, "invalid tensors"));
+            case SLOW_UPLOAD ->
+                scheduleSoon(() -> {
+                    timeoutNanos = 150 * World.MILLISECOND;
+                    handle.submitInputs(request.input);
+                });
+            case CANCELS -> {
+                scheduleSoon(() -> {
+                    request.recordCancellation();
+                    handle.cancel();
+                });
+                handle.submitInputs(request.input);
+            }
+            default -> handle.submitInputs(request.input);
+        }
+    }
+
+    private void scheduleSoon(Runnable task) {
+        process.schedule(world.random.nextLong(200 * World.MILLISECOND), task);
+    }
+
+    @Override
+    public void onResult(String digest, String outputs, CallTrace trace) {
+        request.recordResult(digest, outputs);
+        if (!version.isEmpty() && !version.equals(digest)) {
+            throw new ViolationException("P1", request + " for " + version + " has a result from " + digest);
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure, CallTrace trace) {
+        request.recordReply();
+        Outcome outcome = failure.reason().getOutcome();
+        if (outcome == Outcome.FALLBACK) {
+            request.recordFallback(failure.message());
+        } else if (outcome == Outcome.OVERLOAD && trace.attemptCount() > 0) {
+            throw new ViolationException("P3", request + " is refused after its dispatch: " + failure.message());
+        }
+    }
+}
