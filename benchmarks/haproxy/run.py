@@ -1,135 +1,109 @@
 #!/usr/bin/env python3
-"""Runs month-end-standby at scale 0.1 over REST against modelpool and, at the same time, against four HAProxy
-processes in front of a static partition of 40 workers. Needs haproxy 2.6 or later.
+"""Runs a scenario with TLS against modelpool, or against HAProxy 2.6 or later in front of a static partition.
 
-Usage: benchmarks/haproxy/run.py OUTPUT_DIRECTORY [SEED]
+Prints the critical model's wait above its compute time, and the time of each model's refusals.
+
+  run.py haproxy month-end-production --scale 0.1       the wait under the production load
+  run.py modelpool benchmarks/haproxy/refusal.json --gateway-cpus 2       4 MB requests at three times their quota
 """
 
-import contextlib
+import argparse
+import json
+import os
 import re
 import signal
-import socket
 import subprocess
-import sys
-import threading
 from collections.abc import Callable
 from pathlib import Path
 
-DIRECTORY = Path(__file__).resolve().parent
-PROXY_COUNT = 4
-WARM_UP_SECONDS = 30
-# The slots of each worker. As in the pool, 16 workers have one receipt slot each.
-PARTITION = [{"receipt": 1, "invoice": 1}] * 16 + [{"small": 1, "invoice": 1}] * 6 + [{"invoice": 2}] * 18
-# Per group: the timeout of one try, the timeout in the proxy's queue, and that queue's length.
-LIMITS = {"receipt": ("80ms", "100ms", 16), "invoice": ("800ms", "500ms", 8), "small": ("300ms", "500ms", 32)}
-# The scenario's faults, by second. The scenario's partitioned worker is paused here, which a proxy sees alike.
-SIGNALS = {
-    18: [(0, signal.SIGKILL), (5, signal.SIGKILL), (10, signal.SIGSTOP), (15, signal.SIGSTOP)],
-    63: [(10, signal.SIGCONT), (15, signal.SIGCONT)],
-}
+from harness import REPOSITORY, Scenario, Session, create_parser, divide_cpus, find_modelpool, pin_command
+from partition import Proxies, start_partition
+
+GENERATOR_CPU_COUNT = 2
 
 
-def find_free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+def read_scenario(name: str) -> Scenario:
+    built_in = REPOSITORY / f"bench/src/main/resources/scenarios/{name}.json"
+    scenario: Scenario = json.loads((built_in if built_in.exists() else Path(name)).read_text())
+    return scenario
 
 
-def format_configuration(port: int, worker_ports: list[int]) -> str:
-    text = f"""global
-  nbthread 1
-  maxconn 4000
-defaults
-  mode http
-  balance leastconn
-  option http-buffer-request
-  option httpchk GET /health
-  option redispatch 1
-  http-reuse always
-  retries 3
-  retry-on conn-failure empty-response response-timeout 503
-  timeout connect 50ms
-  timeout check 100ms
-  timeout client 60s
-frontend inference
-  bind 127.0.0.1:{port}
-  monitor-uri /v2/health/ready
-"""
-    text += "".join(f"  use_backend {group} if {{ path_beg /v2/models/{group} }}\n" for group in LIMITS)
-    for group, (try_timeout, queue_timeout, queue_length) in LIMITS.items():
-        text += f"""backend {group}
-  timeout server {try_timeout}
-  timeout queue {queue_timeout}
-  http-request return status 429 hdr modelpool-outcome overload hdr modelpool-reason NO_CAPACITY \
-hdr retry-after 1 if {{ queue ge {queue_length} }}
-"""
-        for index, slots in enumerate(PARTITION):
-            if group in slots:
-                text += (
-                    f"  server worker-{index} 127.0.0.1:{worker_ports[index]} maxconn {slots[group]}"
-                    " check inter 100ms fall 2 rise 2\n"
-                )
-    return text
+def plan_signals(scenario: Scenario, workers: list[int]) -> dict[int, list[tuple[int, int]]]:
+    """Returns the scenario's worker faults by second. A partition becomes a pause, which a proxy sees alike."""
+    signals: dict[int, list[tuple[int, int]]] = {}
+    unharmed = list(workers)
+    for event in scenario.get("events", []):
+        if event.get("role") != "worker" or event["action"] not in ("kill", "pause", "partition"):
+            raise SystemExit(f"a static partition has no counterpart of the event {event}")
+        for _ in range(event.get("count") or round(event["fraction"] * len(workers))):
+            worker, is_kill = unharmed.pop(0), event["action"] == "kill"
+            signals.setdefault(event["at_s"], []).append((worker, signal.SIGKILL if is_kill else signal.SIGSTOP))
+            if not is_kill and "duration_s" in event:
+                signals.setdefault(event["at_s"] + event["duration_s"], []).append((worker, signal.SIGCONT))
+    return signals
 
 
-def run_bench(output: Path, seed: str, options: list[str], on_line: Callable[[str], None]) -> None:
-    command = [str(DIRECTORY.parents[1] / "bin/modelpool"), "bench", "month-end-standby", "--scale", "0.1"]
-    command += ["--compute", "wait", "--protocol", "rest", "--seed", seed, "--warm-up", str(WARM_UP_SECONDS)]
-    command += ["--size-scale", "1/256", "--output", str(output), *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+def run_bench(command: list[str], on_second: Callable[[int], None]) -> None:
+    """Prints the command's summary, and calls on_second for each progress line of the measured time."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
-        line = ""
         for line in process.stdout:
-            on_line(line)
-    print(f"{output.name}: {line}", end="", flush=True)
+            if second := re.match(r" *(\d+)s ", line):
+                on_second(int(second[1]))
+            elif not line.startswith("["):
+                print(line, end="", flush=True)
 
 
-def run_static_partition(output: Path, seed: str, load_started: threading.Event) -> None:
-    ports = find_free_ports(PROXY_COUNT + len(PARTITION))
-    proxy_ports, worker_ports = ports[:PROXY_COUNT], ports[PROXY_COUNT:]
-    with contextlib.ExitStack() as stack:
+def run_haproxy(session: Session, options: argparse.Namespace, scenario: Scenario, command: list[str]) -> None:
+    cpus = divide_cpus(GENERATOR_CPU_COUNT, options.gateway_cpus * scenario["pool"]["gateways"])
+    proxy_count = options.proxies or scenario["pool"]["gateways"]
+    server = start_partition(Proxies(session, options.haproxy_buffer), scenario, options.scale, cpus, proxy_count)
+    signals = plan_signals(scenario, server.process_groups[proxy_count:])
 
-        def start_process(command: list[str]) -> "subprocess.Popen[bytes]":
-            process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
-            stack.callback(process.kill)
-            return process
+    def inject_faults(second: int) -> None:
+        for worker, signal_number in signals.pop(second, []):
+            os.kill(worker, signal_number)
 
-        def inject_faults(line: str) -> None:
-            second = re.match(r" *(\d+)s ", line)
-            for index, signal_number in pending_signals.pop(int(second[1]), []) if second else []:
-                workers[index].send_signal(signal_number)
-
-        log = stack.enter_context((output / "haproxy.log").open("wb"))
-        pending_signals = dict(SIGNALS)
-        workers = [
-            start_process(
-                [sys.executable, str(DIRECTORY / "static_worker.py"), str(port)]
-                + [f"{group}={count}" for group, count in slots.items()]
-            )
-            for port, slots in zip(worker_ports, PARTITION, strict=True)
-        ]
-        for port in proxy_ports:
-            configuration = output / f"haproxy-{port}.cfg"
-            configuration.write_text(format_configuration(port, worker_ports))
-            start_process(["haproxy", "-db", "-f", str(configuration)])
-        load_started.wait()
-        endpoints = ",".join(f"127.0.0.1:{port}" for port in proxy_ports)
-        run_bench(output / "haproxy", seed, ["--endpoints", endpoints], inject_faults)
+    command += ["--endpoints", ",".join(server.http), "--ca-file", str(server.authority_file)]
+    run_bench(pin_command(cpus.load, [*command, "--key-file", server.key_file]), inject_faults)
 
 
-def compare_systems(output: Path, seed: str) -> None:
-    output.mkdir(parents=True, exist_ok=True)
-    load_started = threading.Event()
-    static_run = threading.Thread(target=run_static_partition, args=(output, seed, load_started))
-    static_run.start()
-    try:
-        run_bench(output / "modelpool", seed, [], lambda line: load_started.set() if "warm-up" in line else None)
-    finally:
-        load_started.set()
-        static_run.join()
+def print_figures(system: str, scenario: Scenario, report_file: Path) -> None:
+    figures = [system]
+    for model, group in zip(scenario["models"], json.loads(report_file.read_text())["groups"], strict=False):
+        figures.append(f"| {group['name']} ok={group['success_ratio']:.5f}")
+        if model["priority"] == "critical":
+            figures += [f"wait_{key}={float(group[f'{key}_ms']) - model['compute_ms']:.1f}" for key in ("p50", "p99")]
+        else:
+            figures += [f"refusal_{key}={group[f'refusal_{key}_ms']}" for key in ("p50", "p99")]
+    print(*figures)
+
+
+def main() -> None:
+    parser = create_parser(__doc__, 1)
+    parser.add_argument("scenario", help="a built-in scenario or a file")
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--seed", default="1")
+    parser.add_argument("--warm-up", default="20", help="seconds")
+    parser.add_argument("--protocol", default="rest", help="modelpool only: any protocol of modelpool bench")
+    parser.add_argument(
+        "--proxies", type=int, help="HAProxy processes that share the gateways' CPUs (default: one each)"
+    )
+    options = parser.parse_args()
+    scenario = read_scenario(options.scenario)
+    with Session() as session:
+        output = session.directory / "run"
+        command = [str(find_modelpool()), "bench", options.scenario, "--tls", "--compute=wait", "--size-scale=1/256"]
+        command += [f"--scale={options.scale}", f"--seed={options.seed}", f"--warm-up={options.warm_up}"]
+        command += [f"--output={output}"]
+        if options.system == "haproxy":
+            run_haproxy(session, options, scenario, command)
+        else:
+            command += [f"--protocol={options.protocol}", f"--gateway-cpus={options.gateway_cpus}"]
+            command += [f"--installation={options.installation}"] if options.installation else []
+            run_bench(command, lambda _: None)
+        print_figures(options.system, scenario, output / "report.json")
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (2, 3):
-        sys.exit(__doc__)
-    compare_systems(Path(sys.argv[1]), sys.argv[2] if len(sys.argv) == 3 else "1")
+    main()

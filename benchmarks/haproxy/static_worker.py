@@ -1,40 +1,52 @@
 """A worker of the static partition: every model is loaded, and each model group has fixed slots.
 
-Usage: static_worker.py PORT GROUP=SLOTS...   It speaks the REST subset that `modelpool bench --endpoints` sends.
+Usage: static_worker.py PORT TLS_DIRECTORY GROUPS_JSON   It speaks the REST subset that `modelpool bench` sends.
 """
 
 import hashlib
 import json
+import ssl
 import sys
 import threading
 import time
 import traceback
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
 
-COMPUTE_MS = {"receipt": 30, "invoice": 100, "small": 20}
 # Requests that may wait for each slot; further ones get 503, and the proxy tries another worker.
-QUEUE_PER_SLOT = {"receipt": 1, "invoice": 3, "small": 8}
+QUEUE_PER_SLOT = {"critical": 1, "standard": 8, "bulk": 3}
+DATA_START, DATA_END = b'"data":["', b'"]}]}'
 
 
 class SlotGroup:
     """Slots with a bounded queue."""
 
-    def __init__(self, name: str, slot_count: int) -> None:
-        self.compute_ms = COMPUTE_MS[name]
+    def __init__(self, model: dict[str, Any], slot_count: int) -> None:
+        self.model = model
         self.slots = threading.Semaphore(slot_count)
-        self.admissions = threading.Semaphore(slot_count * (1 + QUEUE_PER_SLOT[name]))
+        self.admissions = threading.Semaphore(slot_count * (1 + QUEUE_PER_SLOT[model["priority"]]))
 
-    def run_request(self) -> bool:
-        """Returns False if the queue is full."""
+    def run_request(self, name: str, payload: memoryview) -> str | None:
+        """Returns None if the queue is full. Hashing is part of the compute time."""
         if not self.admissions.acquire(blocking=False):
-            return False
+            return None
         with self.slots:
-            time.sleep(self.compute_ms / 1000)
+            end = time.monotonic() + self.model["compute_ms"] / 1000
+            answer = hashlib.sha256(format_header(self.model, name).encode())
+            answer.update(payload)
+            time.sleep(max(0, end - time.monotonic()))
         self.admissions.release()
-        return True
+        return answer.hexdigest()
 
 
 GROUPS: dict[str, SlotGroup] = {}
+
+
+def format_header(model: dict[str, Any], name: str) -> str:
+    """Returns the header of the artifact that `modelpool bench` expects behind the model name."""
+    header = {"compute_ms": model["compute_ms"], "load_ms": model["load_ms"], "compute": "wait", "key": f"{name}.0"}
+    return json.dumps(header, separators=(",", ":"))
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -45,16 +57,14 @@ class Handler(BaseHTTPRequestHandler):
         self.send_reply(200, b"{}")
 
     def do_POST(self) -> None:
-        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        model = self.path.split("/")[3]
-        group = GROUPS[model.split("-")[0]]
-        if not group.run_request():
-            self.send_reply(503, b"{}")
-            return
-        header = f'{{"compute_ms":{group.compute_ms},"load_ms":3000,"compute":"wait","key":"{model}.0"}}'
-        answer = hashlib.sha256((header + request["inputs"][0]["data"][0]).encode()).hexdigest()
-        reply = {"id": request["id"], "model_version": "static", "outputs": [{"data": [answer]}]}
-        self.send_reply(200, json.dumps(reply).encode())
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        name = self.path.split("/")[3]
+        group = GROUPS.get(name) or GROUPS[name.rpartition("-")[0]]
+        # Parsing the payload as JSON would hold the interpreter lock, and so delay the worker's other slot.
+        start = body.index(DATA_START) + len(DATA_START)
+        answer = group.run_request(name, memoryview(body)[start : -len(DATA_END)])
+        reply = {"id": json.loads(body[:start] + DATA_END)["id"], "model_version": "static"}
+        self.send_reply(200 if answer else 503, json.dumps(reply | {"outputs": [{"data": [answer]}]}).encode())
 
     def send_reply(self, status: int, body: bytes) -> None:
         self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
@@ -64,13 +74,22 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 128
 
     def handle_error(self, request: object, client_address: object) -> None:
-        """A proxy closes its connection after a timeout, which is expected."""
-        if not isinstance(sys.exc_info()[1], ConnectionError):
+        """A proxy closes its connection after a timeout or a health check, which is expected."""
+        if not isinstance(sys.exc_info()[1], OSError):
             traceback.print_exc()
 
 
+def main() -> None:
+    for model, slot_count in json.loads(sys.argv[3]):
+        GROUPS[model["name"]] = SlotGroup(model, slot_count)
+    tls_directory = Path(sys.argv[2])
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tls_directory / "ca.crt")
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
+    server = Server(("127.0.0.1", int(sys.argv[1])), Handler)
+    server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+    server.serve_forever()
+
+
 if __name__ == "__main__":
-    for argument in sys.argv[2:]:
-        group_name, count = argument.split("=")
-        GROUPS[group_name] = SlotGroup(group_name, int(count))
-    Server(("127.0.0.1", int(sys.argv[1])), Handler).serve_forever()
+    main()
