@@ -19,8 +19,9 @@ public final class ClusterOptions {
     @Option(
             names = "--controllers",
             split = ",",
-            paramLabel = "HOST:PORT",
-            description = "HTTP addresses of the controllers.")
+            paramLabel = "HOST[:PORT]",
+            converter = Converters.ControllerHttpAddress.class,
+            description = "HTTP addresses of the controllers (default port: 8100).")
     @Nullable
     List<Address> controllers;
 

@@ -27,6 +27,27 @@ public final class Converters {
         }
     }
 
+    private static Address parseWithDefaultPort(String text, int defaultPort) {
+        boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
+        return convertValue(Address::parseAddress, hasPort ? text : text.strip() + ":" + defaultPort);
+    }
+
+    /** A controller as commands reach it. Without ports, one list of hosts serves commands and nodes. */
+    public static final class ControllerHttpAddress implements ITypeConverter<Address> {
+        @Override
+        public Address convert(String text) {
+            return parseWithDefaultPort(text, 8100);
+        }
+    }
+
+    /** A controller as nodes reach it. */
+    public static final class ControllerLinkAddress implements ITypeConverter<Address> {
+        @Override
+        public Address convert(String text) {
+            return parseWithDefaultPort(text, 8101);
+        }
+    }
+
     /** A byte count with an optional unit. */
     public static final class Size implements ITypeConverter<Long> {
         @Override

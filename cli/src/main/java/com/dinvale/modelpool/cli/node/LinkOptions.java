@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.cli.Converters;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -10,8 +11,9 @@ final class LinkOptions {
             names = "--controllers",
             required = true,
             split = ",",
-            paramLabel = "HOST:PORT",
-            description = "Link addresses of the controllers.")
+            paramLabel = "HOST[:PORT]",
+            converter = Converters.ControllerLinkAddress.class,
+            description = "Link addresses of the controllers (default port: 8101).")
     List<Address> controllers = List.of();
 
     @Option(

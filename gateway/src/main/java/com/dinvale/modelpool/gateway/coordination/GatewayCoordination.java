@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.GatewayDirectory;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
@@ -29,7 +30,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -45,6 +48,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     private final GatewayCoordinator coordinator;
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
+    private final Map<String, Integer> grpcPorts = new HashMap<>();
 
     public GatewayCoordination(
             Transport transport,
@@ -54,6 +58,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
             List<Address> controllers,
             Listener listener) {
         this.listener = listener;
+        grpcPorts.put(settings.id(), grpcPort);
         mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
         String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         hello = NodeHello.newBuilder()
@@ -89,6 +94,21 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     /** Whether this gateway is so much slower than the others that clients should prefer those. */
     public boolean isEjected() {
         return slowDetector.isEjected();
+    }
+
+    /** Returns the registered gateways, as callers reach them. */
+    public GatewayDirectory createDirectory() {
+        Policy policy = getPolicy().getPolicy();
+        GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
+                .setClusterId(policy.getClusterId())
+                .setGatewayId(hello.getNodeId())
+                .setReady(listener.isReady());
+        for (GatewayMember member : policy.getGatewaysList()) {
+            int port = grpcPorts.getOrDefault(member.getId(), 0);
+            String host = Address.parseAddress(member.getLinkAddress()).host();
+            directory.putGrpcAddresses(member.getId(), port == 0 ? "" : new Address(host, port).toString());
+        }
+        return directory.build();
     }
 
     @Override
@@ -160,6 +180,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
     private void onPeerMessage(PeerMessage message) {
         coordinator.onPeerMessage(message);
+        grpcPorts.put(message.getGatewayId(), message.getGrpcPort());
         slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
     }
 
@@ -177,7 +198,10 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         public void sendToPeer(String gatewayId, PeerMessage message) {
             mesh.sendMessage(
                     gatewayId,
-                    message.toBuilder().setHealth(slowDetector.getHealth()).build());
+                    message.toBuilder()
+                            .setHealth(slowDetector.getHealth())
+                            .setGrpcPort(grpcPorts.getOrDefault(hello.getNodeId(), 0))
+                            .build());
         }
 
         @Override

@@ -67,6 +67,9 @@ public final class LeaderLink implements AutoCloseable {
     private @Nullable Session session;
     private int controllerIndex;
     private String lastRefusal = "";
+    /** Dials in succession that opened no link. */
+    private int failedDialCount;
+
     private boolean closed;
 
     public LeaderLink(Transport transport, List<Address> controllers, Listener listener) {
@@ -138,6 +141,7 @@ public final class LeaderLink implements AutoCloseable {
                 return;
             }
             link = opened;
+            failedDialCount = 0;
             silentTicks = 0;
             opened.send(NodeMessage.newBuilder()
                     .setHello(listener.createHello())
@@ -195,6 +199,13 @@ public final class LeaderLink implements AutoCloseable {
             session = null;
             if (link != null) {
                 link.close();
+            } else if (!closed && ++failedDialCount == controllers.size()) {
+                LOG.warn(
+                        "none of the controllers {} accepts a link ({}: {}); --controllers needs their link ports"
+                                + " (default 8101), not their HTTP ports",
+                        controllers,
+                        address,
+                        cause);
             }
             transport.getLoop().schedule(drawDelayNanos(leader != null), () -> dialController(leader));
             if (welcomed) {
