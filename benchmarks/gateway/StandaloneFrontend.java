@@ -15,6 +15,7 @@ import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
+import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -32,6 +33,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.logging.LogManager;
@@ -56,7 +58,7 @@ public final class StandaloneFrontend implements InferenceBackend {
             Frontend.start(
                     new Transport(loop, Security.LOOPBACK),
                     new StandaloneFrontend(),
-                    new Frontend.Settings(http, grpc, false),
+                    new Frontend.Settings(http, grpc, KeyMode.IGNORED, Duration.ZERO),
                     new NodeEndpoints(Security.LOOPBACK, () -> true, registry -> {}));
         }
         Thread.currentThread().join();

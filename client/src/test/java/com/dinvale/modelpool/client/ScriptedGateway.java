@@ -10,11 +10,13 @@ import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
+import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,7 +46,8 @@ final class ScriptedGateway implements InferenceBackend, AutoCloseable {
         frontend = Frontend.start(
                 new Transport(loop, security),
                 this,
-                new Frontend.Settings(new Address("127.0.0.1", 0), new Address("127.0.0.1", port), false),
+                new Frontend.Settings(
+                        new Address("127.0.0.1", 0), new Address("127.0.0.1", port), KeyMode.IGNORED, Duration.ZERO),
                 new NodeEndpoints(security, () -> true, registry -> {}));
         address = new Address("127.0.0.1", frontend.getGrpcPort());
     }

@@ -1,10 +1,12 @@
 package com.dinvale.modelpool.gateway;
 
+import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.gateway.backend.RoutingMetrics;
 import com.dinvale.modelpool.gateway.coordination.GatewayCoordination;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.Warmup;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -14,16 +16,18 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A gateway: the protocol front ends, the router and the coordination with other nodes, on one event loop. */
+/** A gateway: the router and the coordination with other nodes on one event loop, and I/O loops for large bodies. */
 public final class GatewayNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
 
     private final NodeLoop loop;
+    private final IoLoops ioLoops;
     private final GatewaySettings settings;
     private final RoutingBackend<GatewayCoordination> backend;
     private final Frontend frontend;
@@ -31,18 +35,21 @@ public final class GatewayNode implements RunningNode {
     /** Returns once the gateway listens on all of its ports. */
     public static GatewayNode start(NodeSettings node, GatewaySettings settings) {
         NodeLoop loop = new NodeLoop("gateway");
+        IoLoops ioLoops = IoLoops.startLoops(loop, settings.criticalIoThreads(), settings.bulkIoThreads());
         try {
-            return new GatewayNode(loop, node, settings);
+            return new GatewayNode(loop, ioLoops, node, settings);
         } catch (RuntimeException e) {
             loop.close();
+            ioLoops.close();
             throw e;
         }
     }
 
-    private GatewayNode(NodeLoop loop, NodeSettings node, GatewaySettings settings) {
+    private GatewayNode(NodeLoop loop, IoLoops ioLoops, NodeSettings node, GatewaySettings settings) {
         this.loop = loop;
+        this.ioLoops = ioLoops;
         this.settings = settings;
-        Transport transport = new Transport(loop, node.security());
+        Transport transport = new Transport(loop, node.security(), ioLoops);
         backend = loop.callAndWait(() -> new RoutingBackend<>(
                 transport,
                 settings.routing(),
@@ -56,7 +63,8 @@ public final class GatewayNode implements RunningNode {
                 new Frontend.Settings(
                         node.getListenAddress(node.httpPort()),
                         node.getListenAddress(settings.grpcPort()),
-                        settings.allowAnonymous()),
+                        settings.keyMode(),
+                        settings.maxConnectionAge()),
                 new GatewayEndpoints(
                         () -> backend.isReady() && !backend.getCoordination().isEjected(),
                         new NodeEndpoints(
@@ -82,14 +90,15 @@ public final class GatewayNode implements RunningNode {
 
     @Override
     public void drainAndStop() {
-        LOG.info("draining");
-        loop.execute(backend::startDrain);
-        boolean drained = frontend.drain()
-                .thenApply(done -> true)
-                .completeOnTimeout(false, settings.drainTimeout().toNanos(), TimeUnit.NANOSECONDS)
+        LOG.info(
+                "unready; draining in {}",
+                Durations.formatNanos(settings.drainDelay().toNanos()));
+        loop.execute(backend::markStopping);
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, settings.drainDelay().toNanos(), TimeUnit.NANOSECONDS)
                 .join();
-        if (!drained) {
-            LOG.warn("requests were still open after the drain timeout of {}", settings.drainTimeout());
+        if (!frontend.drain(settings.drainTimeout(), () -> loop.execute(backend::startDrain))) {
+            LOG.warn("requests that were open after the drain timeout of {} got a fallback", settings.drainTimeout());
         }
         frontend.close();
         loop.execute(() -> {
@@ -97,5 +106,6 @@ public final class GatewayNode implements RunningNode {
             backend.getCoordination().close();
         });
         loop.close();
+        ioLoops.close();
     }
 }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,6 +10,10 @@ import java.util.List;
  * The settings that only a gateway has.
  *
  * @param controllers link addresses
+ * @param maxConnectionAge after which a client is asked to reconnect; zero for no limit
+ * @param criticalIoThreads with 0, critical models share the bulk threads
+ * @param bulkIoThreads with 0, the routing thread does their work
+ * @param drainDelay how long the gateway serves while it is unready, after SIGTERM
  * @param drainTimeout the longest wait for admitted requests after SIGTERM
  * @param warmupLimit the longest time spent on compiling the request path before the gateway is ready
  */
@@ -16,7 +21,11 @@ public record GatewaySettings(
         int grpcPort,
         int linkPort,
         List<Address> controllers,
-        boolean allowAnonymous,
+        KeyMode keyMode,
+        Duration maxConnectionAge,
+        int criticalIoThreads,
+        int bulkIoThreads,
         RoutingOptions routing,
+        Duration drainDelay,
         Duration drainTimeout,
         Duration warmupLimit) {}

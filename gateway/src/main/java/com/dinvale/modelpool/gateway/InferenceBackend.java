@@ -1,13 +1,14 @@
 package com.dinvale.modelpool.gateway;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
-/** Admission and routing, as the protocol front ends see them. Confined to the gateway's event loop. */
+/** Admission and routing, as the protocol front ends see them. Confined to the routing loop, except for {@link #getPolicy}. */
 public interface InferenceBackend {
     /** Starts admission. The backend may invoke callbacks of {@code call} before it returns. Returns null only if the call has ended. */
     @Nullable
@@ -16,7 +17,16 @@ public interface InferenceBackend {
     /** Whether the gateway is warmed up, holds its lease and does not drain. */
     boolean isReady();
 
+    /** Whether {@link #getPolicy} is known to be current, so that an answer may depend on it. */
+    default boolean hasLease() {
+        return true;
+    }
+
+    /** May be called from any thread. */
     PolicySnapshot getPolicy();
+
+    /** Counts a request that the front end has refused in the backend's place. */
+    default void recordRefusal(String modelName, Reason reason) {}
 
     /** Whether a replica is ready; an empty {@code digest} stands for any approved one. */
     boolean isModelReady(String modelName, String digest);

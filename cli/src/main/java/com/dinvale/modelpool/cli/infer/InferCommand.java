@@ -79,7 +79,7 @@ public final class InferCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY, null);
+        RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY);
         InferenceRequest request =
                 InferenceRequest.create(model, readInputs(codec), timeout).withVersion(digest);
         try (ModelPoolClient client = gateways.createClientBuilder().build()) {

@@ -1,12 +1,16 @@
 package com.dinvale.modelpool.cli.node;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.GatewayNode;
 import com.dinvale.modelpool.gateway.GatewaySettings;
+import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,14 +18,43 @@ import picocli.CommandLine.Option;
 /** {@code modelpool gateway}. */
 @Command(name = "gateway", description = "Run a gateway, which admits inference requests and routes them to workers.")
 public final class GatewayCommand extends NodeCommand {
+    private static final int MAX_IO_THREADS = 64;
+
     @Mixin
     LinkOptions links = new LinkOptions(8002);
 
     @Option(names = "--grpc-port", paramLabel = "PORT", description = "Port for gRPC (default: ${DEFAULT-VALUE}).")
     int grpcPort = 8001;
 
-    @Option(names = "--allow-anonymous", description = "Off loopback, accept inference without a client key.")
+    @Option(
+            names = "--allow-anonymous",
+            description = "Accept requests without a client key. A key that is presented must still be valid.")
     boolean allowAnonymous;
+
+    @Option(names = "--require-key", description = "Require a client key on loopback too, as behind a local proxy.")
+    boolean requireKey;
+
+    @Option(
+            names = "--max-connection-age",
+            paramLabel = "DURATION",
+            description = "After this time a client is asked to reconnect, so that load balancers rebalance."
+                    + " 0s is no limit (default: 30m).")
+    Duration maxConnectionAge = Duration.ofMinutes(30);
+
+    @Option(
+            names = "--io-threads",
+            paramLabel = "COUNT",
+            description = "Threads for large and refused requests of models that are not critical"
+                    + " (default: one per CPU, at most 4).")
+    int ioThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    /** With 0, critical traffic has only priority on the shared threads: journal/gateway-isolation.md. */
+    @Option(
+            names = "--critical-io-threads",
+            paramLabel = "COUNT",
+            description = "The same for critical models (default: as many). With 0 they share the other threads.")
+    @Nullable
+    Integer criticalIoThreads;
 
     /** Has no effect, since every pool uses start-or-refuse. */
     @Option(names = "--dispatch", hidden = true)
@@ -35,9 +68,16 @@ public final class GatewayCommand extends NodeCommand {
     boolean hedging = true;
 
     @Option(
+            names = "--drain-delay",
+            paramLabel = "DURATION",
+            description = "After SIGTERM, how long the gateway keeps serving while it is unready, so that load"
+                    + " balancers notice (default: 3s).")
+    Duration drainDelay = Duration.ofSeconds(3);
+
+    @Option(
             names = "--drain-timeout",
             paramLabel = "DURATION",
-            description = "After SIGTERM, the longest wait for admitted requests (default: 30s).")
+            description = "After that, the longest wait for admitted requests; the rest get a fallback (default: 30s).")
     Duration drainTimeout = Duration.ofSeconds(30);
 
     @Option(
@@ -59,9 +99,33 @@ public final class GatewayCommand extends NodeCommand {
                         grpcPort,
                         links.port,
                         links.controllers,
-                        allowAnonymous,
+                        selectKeyMode(settings),
+                        maxConnectionAge,
+                        checkThreadCount(
+                                "--critical-io-threads", Objects.requireNonNullElse(criticalIoThreads, ioThreads)),
+                        checkThreadCount("--io-threads", ioThreads),
                         new RoutingOptions(settings.id(), hedging),
+                        drainDelay,
                         drainTimeout,
                         warmupLimit));
+    }
+
+    private KeyMode selectKeyMode(NodeSettings settings) {
+        if (allowAnonymous && requireKey) {
+            throw new InvalidInputException("--allow-anonymous and --require-key exclude each other");
+        }
+        return allowAnonymous
+                ? KeyMode.OPTIONAL
+                : requireKey
+                        ? KeyMode.REQUIRED
+                        : KeyMode.selectDefault(
+                                settings.host(), settings.security().getCredentials() != null);
+    }
+
+    private static int checkThreadCount(String option, int threadCount) {
+        if (threadCount < 0 || threadCount > MAX_IO_THREADS) {
+            throw new InvalidInputException(option + " is " + threadCount + "; expected 0 to " + MAX_IO_THREADS);
+        }
+        return threadCount;
     }
 }

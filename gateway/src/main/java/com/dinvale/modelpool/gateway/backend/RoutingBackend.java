@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
@@ -32,7 +33,9 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
     private final Router<ByteBuf> router;
     private final WorkerLinks links;
     private final C coordination;
+    private volatile PolicySnapshot appliedPolicy = PolicySnapshot.NONE;
     private boolean warmedUp;
+    private boolean stopping;
 
     /** {@code coordinationFactory} gets the listener to which the coordination must report. */
     public RoutingBackend(
@@ -43,6 +46,7 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
             @Override
             public void onPolicy(PolicySnapshot policy) {
                 router.applyPolicy(policy);
+                appliedPolicy = policy;
             }
 
             @Override
@@ -85,6 +89,11 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
         warmedUp = true;
     }
 
+    /** Ends readiness. Calls are still admitted until {@link #startDrain}. */
+    public void markStopping() {
+        stopping = true;
+    }
+
     public void startDrain() {
         router.startDrain();
         coordination.startDrain();
@@ -97,12 +106,22 @@ public final class RoutingBackend<C extends Coordination> implements InferenceBa
 
     @Override
     public boolean isReady() {
-        return warmedUp && !router.isDraining() && coordination.hasLease() && links.hasFinishedFirstDial();
+        return warmedUp && !stopping && !router.isDraining() && coordination.hasLease() && links.hasFinishedFirstDial();
     }
 
     @Override
     public PolicySnapshot getPolicy() {
-        return router.getPolicy();
+        return appliedPolicy;
+    }
+
+    @Override
+    public boolean hasLease() {
+        return coordination.hasLease();
+    }
+
+    @Override
+    public void recordRefusal(String modelName, Reason reason) {
+        router.recordRefusal(modelName, reason);
     }
 
     @Override

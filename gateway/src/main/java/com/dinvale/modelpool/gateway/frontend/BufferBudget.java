@@ -5,6 +5,7 @@ import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 /**
  * Bounds the bytes that calls hold. Small and large calls draw on separate pools. In each, a model may hold at most twice
  * what is still free, so any number of flooded models leave room for one more; a connection has a fixed limit.
+ * Critical models may exceed each limit by a quarter, which no other model can take. Thread-safe.
  */
 final class BufferBudget {
     static final int MAX_SMALL_CALL_BYTES = 2 * Limits.INLINE_BYTES;
@@ -19,10 +20,6 @@ final class BufferBudget {
         private long smallBytes;
         private long largeBytes;
 
-        long getTotalBytes() {
-            return smallBytes + largeBytes;
-        }
-
         private void addBytes(boolean large, long byteCount) {
             if (large) {
                 largeBytes += byteCount;
@@ -35,12 +32,14 @@ final class BufferBudget {
     private final Usage total = new Usage();
 
     /** Reserves the {@code byteCount} bytes of one call; returns false if they do not fit. */
-    boolean tryReserve(Usage model, Usage connection, long byteCount) {
+    synchronized boolean tryReserve(Usage model, Usage connection, long byteCount, boolean critical) {
         boolean large = byteCount > MAX_SMALL_CALL_BYTES;
-        long freeBytes =
-                (large ? LARGE_POOL_BYTES - total.largeBytes : SMALL_POOL_BYTES - total.smallBytes) - byteCount;
-        long connectionFreeBytes =
-                large ? LARGE_CONNECTION_BYTES - connection.largeBytes : SMALL_CONNECTION_BYTES - connection.smallBytes;
+        int quarterCount = critical ? 5 : 4;
+        long freeBytes = (large ? LARGE_POOL_BYTES : SMALL_POOL_BYTES) / 4 * quarterCount
+                - (large ? total.largeBytes : total.smallBytes)
+                - byteCount;
+        long connectionFreeBytes = (large ? LARGE_CONNECTION_BYTES : SMALL_CONNECTION_BYTES) / 4 * quarterCount
+                - (large ? connection.largeBytes : connection.smallBytes);
         if (byteCount > connectionFreeBytes
                 || (large ? model.largeBytes : model.smallBytes) + byteCount > 2 * freeBytes) {
             return false;
@@ -50,7 +49,7 @@ final class BufferBudget {
     }
 
     /** Releases exactly one earlier reservation. */
-    void release(Usage model, Usage connection, long byteCount) {
+    synchronized void release(Usage model, Usage connection, long byteCount) {
         addBytes(model, connection, byteCount > MAX_SMALL_CALL_BYTES, -byteCount);
     }
 
@@ -60,7 +59,7 @@ final class BufferBudget {
         connection.addBytes(large, byteCount);
     }
 
-    long getReservedBytes() {
-        return total.getTotalBytes();
+    synchronized long getReservedBytes() {
+        return total.smallBytes + total.largeBytes;
     }
 }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,18 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The buffer of one call, and its reservation in the {@link BufferBudget}. Each step replaces the buffer: body, inputs,
- * outputs, reply. Confined to the event loop.
+ * outputs, reply. Confined to the connection's loop.
  */
 final class CallMemory {
     /** Approximates the objects of a call. */
     private static final int CALL_OVERHEAD_BYTES = 1024;
 
-    private static final int MAX_CODEC_TASKS = 256;
-
     private final ClientConnection connection;
     private final FrontendState state;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-    private @Nullable ModelAccount account;
+    private ModelAccount account;
+    private boolean critical;
     private long reservedBytes;
     private boolean stepSubmitted;
     /** Read by a codec thread, which then skips its step. */
@@ -29,6 +30,17 @@ final class CallMemory {
     CallMemory(ClientConnection connection) {
         this.connection = connection;
         state = connection.state;
+        account = state.getAccount(null);
+    }
+
+    /** Charges later reservations to {@code model}, which is null for a name that the policy does not have. */
+    void setModel(@Nullable ModelPolicy model) {
+        ModelAccount next = state.getAccount(model);
+        if (!next.equals(account)) {
+            releaseReservation();
+            account = next;
+        }
+        critical = model != null && model.getPriority() == Priority.CRITICAL;
     }
 
     ByteBuf getBuffer() {
@@ -63,28 +75,21 @@ final class CallMemory {
 
     /**
      * Like {@link #runStep}, but on a codec thread, which owns the buffer until {@code completion} gets the error on the
-     * event loop. Returns false if the model has too many steps waiting.
+     * connection's loop. Returns false if the model has too many steps waiting.
      */
-    boolean submitStep(
-            String modelName, boolean critical, UnaryOperator<ByteBuf> step, Consumer<@Nullable Throwable> completion) {
-        CodecThreads.TaskQueue tasks = state.getAccount(modelName).codecTasks;
-        if (tasks.getLength() >= MAX_CODEC_TASKS) {
-            return false;
-        }
-        stepSubmitted = true;
-        var outcome = new Object() {
-            @Nullable
-            Throwable error;
-        };
-        state.codecThreads.submit(tasks, critical, () -> outcome.error = released ? null : runStep(step), () -> {
-            stepSubmitted = false;
-            if (released) {
-                release();
-            } else {
-                completion.accept(outcome.error);
-            }
+    boolean submitStep(UnaryOperator<ByteBuf> step, Consumer<@Nullable Throwable> completion) {
+        stepSubmitted = state.codecThreads.trySubmit(account.codecTasks, critical, () -> {
+            Throwable error = released ? null : runStep(step);
+            connection.execute(() -> {
+                stepSubmitted = false;
+                if (released) {
+                    release();
+                } else {
+                    completion.accept(error);
+                }
+            });
         });
-        return true;
+        return stepSubmitted;
     }
 
     /** Returns the {@code byteCount} of the current reservation. */
@@ -92,30 +97,30 @@ final class CallMemory {
         return reservedBytes - CALL_OVERHEAD_BYTES;
     }
 
-    /** Sets the reservation to {@code byteCount}, charged to {@code modelName}; returns false if that does not fit. */
-    boolean tryReserve(String modelName, long byteCount) {
+    /** Sets the reservation to {@code byteCount}; returns false if that does not fit. */
+    boolean tryReserve(long byteCount) {
         long requiredBytes = byteCount + CALL_OVERHEAD_BYTES;
         if (requiredBytes == reservedBytes
                 || (requiredBytes < reservedBytes && reservedBytes <= BufferBudget.MAX_SMALL_CALL_BYTES)) {
             return true;
         }
         releaseReservation();
-        account = state.getAccount(modelName);
-        if (state.budget.tryReserve(account.usage, connection.usage, requiredBytes)) {
+        if (state.budget.tryReserve(account.usage, connection.usage, requiredBytes, critical)) {
             reservedBytes = requiredBytes;
             return true;
         }
-        account.exhausted = true;
+        account.exhaustedNanos = connection.getNanos();
         return false;
     }
 
-    /** Whether a reservation for the call's model has failed recently. */
-    boolean isAccountExhausted() {
-        return account != null && account.exhausted;
+    /** Whether a reservation for the call's model has failed after {@code startNanos}. */
+    boolean wasExhaustedSince(long startNanos) {
+        long exhaustedNanos = account.exhaustedNanos;
+        return exhaustedNanos != 0 && exhaustedNanos - startNanos > 0;
     }
 
-    void releaseReservation() {
-        if (account != null && reservedBytes > 0) {
+    private void releaseReservation() {
+        if (reservedBytes > 0) {
             state.budget.release(account.usage, connection.usage, reservedBytes);
             reservedBytes = 0;
         }

@@ -1,18 +1,49 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The state of a client's connection that does not depend on its protocol. */
-final class ClientConnection {
+/**
+ * The state of a client's connection that does not depend on its protocol. The connection moves between event loops as
+ * its traffic changes. It and its calls are confined to the current loop; other threads reach them through {@link
+ * #execute}.
+ */
+final class ClientConnection implements Executor {
     /** One read per loop iteration, so that connections take turns. */
     private static final RecvByteBufAllocator READ_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(4096, 4096, 64 << 10).maxMessagesPerRead(1);
 
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The HTTP version's side of a connection. */
+    interface Protocol {
+        void checkTimeouts(long nowNanos);
+
+        /** Asks the client to send its next requests on another connection. */
+        void retireConnection();
+
+        /** Ends the open calls, each with a reply. */
+        void failCalls();
+
+        /** Whether a reply is partly written. Its promises would complete on the loop that created them. */
+        boolean hasPendingWrites();
+
+        /** Releases the calls of a closed connection. */
+        void closeCalls();
+    }
 
     final FrontendState state;
     final Channel channel;
@@ -20,31 +51,184 @@ final class ClientConnection {
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
 
-    private final LongConsumer timeoutCheck;
-    private final Runnable drainAction;
+    private final Protocol protocol;
+    private final TrafficClassifier classifier;
+    private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean mailboxScheduled = new AtomicBoolean();
+    private final Runnable mailboxTask = this::runMailbox;
+    private final long retirementNanos;
+    private volatile ConnectionLoop loop;
+    private volatile boolean moving;
+
+    /** The class of {@link #loop}; null for a handshake loop. */
+    private @Nullable TrafficClass loopClass;
+
     private long criticalUntilNanos;
+    private boolean retired;
     private boolean refusalRead;
     private boolean uploadRead;
     private boolean throttled;
     private boolean blocked;
 
-    ClientConnection(FrontendState state, Channel channel, LongConsumer timeoutCheck, Runnable drainAction) {
-        this.state = state;
-        this.channel = channel;
-        this.timeoutCheck = timeoutCheck;
-        this.drainAction = drainAction;
-        criticalUntilNanos = state.loop.getNanos();
+    ClientConnection(ClientListener.Accepted accepted, Protocol protocol, boolean multiplexed) {
+        state = accepted.state();
+        channel = accepted.channel();
+        loop = accepted.loop();
+        loopClass = accepted.loopClass();
+        this.protocol = protocol;
+        classifier = new TrafficClassifier(multiplexed);
+        criticalUntilNanos = getNanos();
+        // The jitter spreads the reconnections of clients that connected together.
+        retirementNanos = getNanos()
+                + (long) (ThreadLocalRandom.current().nextDouble(0.75, 1) * (double) state.maxConnectionAgeNanos);
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         state.connections.add(this);
-        channel.closeFuture().addListener(closed -> state.connections.remove(this));
+        loop.connections.add(this);
+        channel.closeFuture().addListener(closed -> {
+            state.connections.remove(this);
+            execute(() -> loop.connections.remove(this));
+        });
+        execute(this::moveIfNeeded);
     }
 
-    void checkTimeouts(long nowNanos) {
-        timeoutCheck.accept(nowNanos);
+    ConnectionLoop getLoop() {
+        return loop;
     }
 
-    void startDrain() {
-        drainAction.run();
+    long getNanos() {
+        return loop.loop.getNanos();
+    }
+
+    /** Runs {@code task} on the connection's loop, after earlier tasks. May be called from any thread. */
+    @Override
+    public void execute(Runnable task) {
+        mailbox.add(task);
+        scheduleMailbox();
+    }
+
+    /** Whether the calling thread may use the connection directly, and would overtake no task by doing so. */
+    boolean isAccessible() {
+        return !moving && loop.isCurrentThread() && mailbox.isEmpty();
+    }
+
+    private void scheduleMailbox() {
+        if (mailboxScheduled.compareAndSet(false, true)) {
+            loop.loop.execute(mailboxTask);
+        }
+    }
+
+    private void runMailbox() {
+        mailboxScheduled.set(false);
+        // The end of a move schedules the mailbox again.
+        while (!moving && !mailbox.isEmpty()) {
+            if (!loop.isCurrentThread()) {
+                scheduleMailbox();
+                return;
+            }
+            try {
+                mailbox.remove().run();
+            } catch (RuntimeException e) {
+                channel.pipeline().fireExceptionCaught(e);
+            }
+        }
+    }
+
+    /** Evaluates {@code query} on the routing loop, and passes its value to {@code consumer} on this connection's. */
+    <T> void queryBackend(Supplier<T> query, Consumer<T> consumer) {
+        state.routingLoop.loop.execute(() -> {
+            T value = query.get();
+            execute(() -> consumer.accept(value));
+        });
+    }
+
+    void sweep(long nowNanos) {
+        if (state.draining || (state.maxConnectionAgeNanos > 0 && nowNanos - retirementNanos > 0)) {
+            retire();
+        }
+        protocol.checkTimeouts(nowNanos);
+        // Only here, so that a connection that carries a single small call does not move at all.
+        if (classifier.getTrafficClass() == TrafficClass.LIGHT) {
+            moveTo(TrafficClass.LIGHT);
+        }
+        moveIfNeeded();
+    }
+
+    void retire() {
+        if (!retired) {
+            retired = true;
+            protocol.retireConnection();
+        }
+    }
+
+    boolean isRetired() {
+        return retired || state.draining;
+    }
+
+    void failCalls() {
+        protocol.failCalls();
+    }
+
+    /** Called once per call, as soon as it is known to be large, refused or neither. */
+    void recordCall(boolean critical, long bodyBytes, boolean refused) {
+        classifier.recordCall(critical, bodyBytes, refused);
+    }
+
+    /** Leaves the routing loop or a handshake loop, or changes between critical and bulk, unless a write is pending. */
+    void moveIfNeeded() {
+        TrafficClass target = classifier.getTrafficClass();
+        if (target != TrafficClass.LIGHT || loopClass == null) {
+            moveTo(target == TrafficClass.LIGHT ? TrafficClass.BULK : target);
+        }
+    }
+
+    private void moveTo(TrafficClass targetClass) {
+        if (targetClass == loopClass || moving || isInputClosed() || !canMove()) {
+            return;
+        }
+        ConnectionLoop target = targetClass == TrafficClass.LIGHT
+                ? state.routingLoop
+                : state.selectIoLoop(targetClass == TrafficClass.CRITICAL);
+        if (target.equals(loop)) {
+            loopClass = targetClass;
+            return;
+        }
+        moving = true;
+        loop.connections.remove(this);
+        updateAutoRead();
+        channel.deregister().addListener(deregistered -> {
+            // Netty deregisters in a later task, before which the channel may have read, written or closed.
+            if (canMove()) {
+                loopClass = targetClass;
+                loop = target;
+            }
+            if (channel.isOpen()) {
+                ConnectionLoop next = loop;
+                next.loop.execute(
+                        () -> next.loop.getEventLoop().register(channel).addListener(registered -> finishMove()));
+            } else {
+                finishMove();
+            }
+        });
+    }
+
+    private boolean canMove() {
+        ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
+        return channel.isOpen()
+                && !throttled
+                && (unwritten == null || unwritten.totalPendingWriteBytes() == 0)
+                && !protocol.hasPendingWrites();
+    }
+
+    private void finishMove() {
+        moving = false;
+        if (channel.isOpen()) {
+            loop.connections.add(this);
+            updateAutoRead();
+        } else {
+            // A channel that closes while it is not registered fires no channelInactive.
+            protocol.closeCalls();
+        }
+        runMailbox();
     }
 
     /** If {@code refused}, the current read holds a request that was refused, or data that is discarded. */
@@ -57,19 +241,20 @@ final class ClientConnection {
         uploadRead |= large;
     }
 
-    /** A small request for a critical model was admitted, which exempts the connection from throttling. */
+    /** A request for a critical model was admitted, which exempts the connection from throttling. */
     void recordCriticalCall(long nowNanos) {
         criticalUntilNanos = nowNanos + CRITICAL_MEMORY_NANOS;
     }
 
     void finishRead() {
+        moveIfNeeded();
         if (refusalRead || uploadRead) {
             boolean upload = !refusalRead;
             refusalRead = false;
             uploadRead = false;
-            long nowNanos = state.loop.getNanos();
-            if (!throttled && nowNanos - criticalUntilNanos >= 0) {
-                state.readScheduler.recordRead(this, upload, nowNanos);
+            long nowNanos = getNanos();
+            if (!throttled && !moving && nowNanos - criticalUntilNanos >= 0) {
+                loop.readScheduler.recordRead(this, upload, nowNanos);
             }
         }
     }
@@ -77,12 +262,26 @@ final class ClientConnection {
     /** Stops or resumes reading on behalf of the {@link ReadScheduler}. */
     void setThrottled(boolean throttled) {
         this.throttled = throttled;
-        channel.config().setAutoRead(!throttled && !blocked);
+        updateAutoRead();
+        if (!throttled) {
+            moveIfNeeded();
+        }
     }
 
     /** Stops or resumes reading on behalf of the protocol. */
     void setBlocked(boolean blocked) {
         this.blocked = blocked;
-        channel.config().setAutoRead(!throttled && !blocked);
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        // Netty closes a channel that is asked to read after the end of its input.
+        if (!isInputClosed()) {
+            channel.config().setAutoRead(!throttled && !blocked && !moving);
+        }
+    }
+
+    private boolean isInputClosed() {
+        return ((DuplexChannel) channel).isInputShutdown();
     }
 }

@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ClientKey;
-import com.dinvale.modelpool.gateway.InferenceBackend;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.util.HashMap;
@@ -15,60 +14,53 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Checks {@code Authorization: Bearer KEY} against the current policy, for each request. */
+/** Checks {@code Authorization: Bearer KEY} against a policy. Confined to one event loop. */
 final class ClientKeys {
     private static final String SCHEME = "Bearer ";
     private static final int MAX_HEADER_LENGTH = 256;
-    private static final Failure UNAUTHENTICATED = Failure.createInvalid(
+    private static final Failure MISSING_KEY = Failure.createInvalid(
             Reason.UNAUTHENTICATED,
             "this gateway needs the header 'Authorization: Bearer KEY' with a client key of the pool");
-    private static final Failure NO_POLICY = new Failure(
-            Reason.POLICY_STALE, Reason.POLICY_STALE + ": this gateway has not received the client keys yet", "", 500);
+    private static final Failure UNKNOWN_KEY = Failure.createInvalid(
+            Reason.UNAUTHENTICATED, "the key in the header 'Authorization' is not a client key of the pool");
 
     private record Grant(String keyName, Set<String> models) {}
 
-    private final InferenceBackend backend;
-    private final boolean required;
+    private final KeyMode mode;
     private final MessageDigest sha256 = Digests.createSha256();
     private final Map<ByteString, Grant> grantsByHash = new HashMap<>();
     private long indexedRevision;
 
-    ClientKeys(InferenceBackend backend, boolean required) {
-        this.backend = backend;
-        this.required = required;
+    /** A call is checked at its headers, at its model's name and at its last byte, but hashed once. */
+    private @Nullable String lastKey;
+
+    private @Nullable Grant lastGrant;
+
+    ClientKeys(KeyMode mode) {
+        this.mode = mode;
     }
 
-    /** Returns the header if a call has to keep it: an unused or implausibly long one would only take memory. */
-    @Nullable
-    CharSequence selectHeader(@Nullable CharSequence authorization) {
-        return required && authorization != null && authorization.length() <= MAX_HEADER_LENGTH ? authorization : null;
-    }
-
-    /** Returns null if {@code authorization} may use the model; with a null {@code modelName}, if it is a valid key. */
-    @Nullable
-    Failure checkAccess(@Nullable CharSequence authorization, @Nullable String modelName) {
-        if (!required) {
-            return null;
-        }
+    /** Returns the key that {@code authorization} presents, or null. An implausibly long one is truncated. */
+    static @Nullable String parseKey(@Nullable CharSequence authorization) {
         String header = authorization == null ? "" : authorization.toString();
-        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            return UNAUTHENTICATED;
+        return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? header.substring(SCHEME.length(), Math.min(header.length(), MAX_HEADER_LENGTH))
+                        .strip()
+                : null;
+    }
+
+    /**
+     * Returns null if {@code key} may use the model; with a null {@code modelName}, if it is a valid key. Either answer
+     * holds only while the gateway has a lease on {@code policy}.
+     */
+    @Nullable
+    Failure checkAccess(PolicySnapshot policy, @Nullable String key, @Nullable String modelName) {
+        if (key == null || mode == KeyMode.IGNORED) {
+            return isKeyRequired(policy) ? MISSING_KEY : null;
         }
-        PolicySnapshot policy = backend.getPolicy();
-        if (policy.getRevision() == 0) {
-            return NO_POLICY;
-        }
-        if (policy.getRevision() != indexedRevision) {
-            indexedRevision = policy.getRevision();
-            grantsByHash.clear();
-            for (ClientKey key : policy.getPolicy().getClientKeysList()) {
-                grantsByHash.put(key.getKeySha256(), new Grant(key.getName(), Set.copyOf(key.getModelsList())));
-            }
-        }
-        byte[] key = header.substring(SCHEME.length()).strip().getBytes(ISO_8859_1);
-        Grant grant = grantsByHash.get(ByteString.copyFrom(sha256.digest(key)));
+        Grant grant = findGrant(policy, key);
         if (grant == null) {
-            return UNAUTHENTICATED;
+            return UNKNOWN_KEY;
         }
         return modelName == null
                         || grant.models().contains(modelName)
@@ -77,5 +69,31 @@ final class ClientKeys {
                 : Failure.createInvalid(
                         Reason.FORBIDDEN,
                         "client key '" + grant.keyName() + "' does not name model '" + modelName + "'");
+    }
+
+    private boolean isKeyRequired(PolicySnapshot policy) {
+        return switch (mode) {
+            case REQUIRED -> true;
+            case REQUIRED_IF_POOL_HAS_KEYS ->
+                policy.getRevision() == 0 || policy.getPolicy().getClientKeysCount() > 0;
+            case OPTIONAL, IGNORED -> false;
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing the contents would leak another caller's key through timing.
+    private @Nullable Grant findGrant(PolicySnapshot policy, String key) {
+        if (policy.getRevision() != indexedRevision) {
+            indexedRevision = policy.getRevision();
+            lastKey = null;
+            grantsByHash.clear();
+            for (ClientKey entry : policy.getPolicy().getClientKeysList()) {
+                grantsByHash.put(entry.getKeySha256(), new Grant(entry.getName(), Set.copyOf(entry.getModelsList())));
+            }
+        }
+        if (key != lastKey) {
+            lastKey = key;
+            lastGrant = grantsByHash.get(ByteString.copyFrom(sha256.digest(key.getBytes(ISO_8859_1))));
+        }
+        return lastGrant;
     }
 }

@@ -1,65 +1,77 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Decodes and encodes large bodies off the event loop. Each model has at most one task submitted at a time, so models
- * take turns; critical models have a thread of their own.
+ * Decodes and encodes large bodies off the event loops. Each model has at most one task submitted per thread, so models
+ * take turns; critical models have threads of their own. Thread-safe.
  */
 final class CodecThreads implements AutoCloseable {
-    private record Task(Runnable work, Runnable completion, boolean critical) {}
+    private static final int MAX_WAITING_TASKS = 256;
 
-    /** The tasks of one model. Confined to the event loop. */
+    /** The tasks of one model. */
     static final class TaskQueue {
-        private final Queue<Task> tasks = new ArrayDeque<>(1);
+        private final Queue<Runnable> waitingTasks = new ArrayDeque<>(1);
+        private int submittedCount;
+    }
 
-        int getLength() {
-            return tasks.size();
+    private final int threadCount;
+    private final ExecutorService criticalThreads;
+    private final ExecutorService bulkThreads;
+
+    /** {@code threadCount} applies to critical models and to the others. */
+    CodecThreads(int threadCount) {
+        this.threadCount = threadCount;
+        criticalThreads = createThreads("critical-codec", Thread.NORM_PRIORITY);
+        bulkThreads = createThreads("bulk-codec", Thread.MIN_PRIORITY);
+    }
+
+    private ExecutorService createThreads(String name, int priority) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(name, true, priority),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /** Returns false if too many tasks of {@code queue} wait. */
+    synchronized boolean trySubmit(TaskQueue queue, boolean critical, Runnable task) {
+        if (queue.waitingTasks.size() >= MAX_WAITING_TASKS) {
+            return false;
         }
+        queue.waitingTasks.add(task);
+        submitNext(queue, critical);
+        return true;
     }
 
-    private final Executor loop;
-    private final ExecutorService criticalThread = createThread("codec-critical");
-    private final ExecutorService sharedThread = createThread("codec");
-
-    CodecThreads(Executor loop) {
-        this.loop = loop;
-    }
-
-    private static ExecutorService createThread(String name) {
-        return Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(name).daemon().factory());
-    }
-
-    /** Runs {@code work} on a codec thread, and then {@code completion} on the event loop. */
-    void submit(TaskQueue queue, boolean critical, Runnable work, Runnable completion) {
-        queue.tasks.add(new Task(work, completion, critical));
-        if (queue.tasks.size() == 1) {
-            startTask(queue);
-        }
-    }
-
-    private void startTask(TaskQueue queue) {
-        Task task = queue.tasks.element();
-        (task.critical() ? criticalThread : sharedThread).execute(() -> {
-            task.work().run();
-            loop.execute(() -> {
-                queue.tasks.remove();
-                if (!queue.tasks.isEmpty()) {
-                    startTask(queue);
-                }
-                task.completion().run();
+    private void submitNext(TaskQueue queue, boolean critical) {
+        if (queue.submittedCount < threadCount && !queue.waitingTasks.isEmpty()) {
+            queue.submittedCount++;
+            Runnable task = queue.waitingTasks.remove();
+            (critical ? criticalThreads : bulkThreads).execute(() -> {
+                task.run();
+                finishTask(queue, critical);
             });
-        });
+        }
+    }
+
+    private synchronized void finishTask(TaskQueue queue, boolean critical) {
+        queue.submittedCount--;
+        submitNext(queue, critical);
     }
 
     @Override
     public void close() {
-        criticalThread.shutdown();
-        sharedThread.shutdown();
+        criticalThreads.shutdown();
+        bulkThreads.shutdown();
     }
 }

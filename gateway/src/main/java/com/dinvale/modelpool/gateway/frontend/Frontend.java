@@ -3,6 +3,8 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.HttpHandler;
@@ -10,91 +12,114 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
-/** The Open Inference Protocol over gRPC and REST, on the gateway's event loop. Its methods are thread-safe. */
+/**
+ * The Open Inference Protocol over gRPC and REST. The backend is called on the transport's loop, large bodies are read
+ * on its I/O loops, and handshakes run on loops of their own. Its methods are thread-safe.
+ */
 public final class Frontend implements MeterBinder, AutoCloseable {
-    private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    /** Requests that were sent before the client saw the drain arrive within this time. */
-    private static final long DRAIN_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(20);
 
-    /** Off loopback, callers need a client key unless {@code allowAnonymous} is set. */
-    public record Settings(Address httpAddress, Address grpcAddress, boolean allowAnonymous) {}
+    /** How long the last replies may take to be written, and the connections to close. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** After {@code maxConnectionAge}, unless that is zero, a client is asked to reconnect. */
+    public record Settings(Address httpAddress, Address grpcAddress, KeyMode keyMode, Duration maxConnectionAge) {}
 
     private final FrontendState state;
-    private final Transport.Listener httpListener;
-    private final Transport.Listener grpcListener;
+    private final List<HandshakeQueue> handshakeQueues;
+    private final ClientListener httpListener;
+    private final ClientListener grpcListener;
     private final Scheduler.Timer sweepTimer;
 
     /** Opens both ports. {@code endpoints} gets the HTTP requests that are not for a model or for server metadata. */
     public static Frontend start(
             Transport transport, InferenceBackend backend, Settings settings, HttpHandler endpoints) {
-        boolean keysRequired = !settings.allowAnonymous()
-                && !(isLoopback(settings.httpAddress()) && isLoopback(settings.grpcAddress()));
-        return new Frontend(
-                transport, new FrontendState(transport.getLoop(), backend, keysRequired), settings, endpoints);
-    }
-
-    private static boolean isLoopback(Address address) {
-        InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-        return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+        return new Frontend(transport, new FrontendState(transport, backend, settings), settings, endpoints);
     }
 
     Frontend(Transport transport, FrontendState state, Settings settings, HttpHandler endpoints) {
         this.state = state;
-        httpListener = transport.listen(
-                settings.httpAddress(),
-                TlsCredentials.Usage.HTTP_SERVER,
-                FrontendState.MAX_REST_CONNECTIONS,
-                channel -> channel.pipeline().addLast(new RestConnection(state, endpoints, channel)));
+        Security security = transport.getSecurity();
+        int handshakeLoopCount = security.getCredentials() == null
+                ? 1
+                : Math.ceilDiv(transport.getIoLoops().getBulkLoops().size(), 2);
+        handshakeQueues = Stream.generate(() -> new HandshakeQueue(state, new NodeLoop("client-accept")))
+                .limit(handshakeLoopCount)
+                .toList();
         try {
-            grpcListener = transport.listen(
-                    settings.grpcAddress(),
-                    TlsCredentials.Usage.GRPC_SERVER,
-                    FrontendState.MAX_GRPC_CONNECTIONS,
-                    channel -> Http2ServerConnection.install(state, endpoints, channel));
+            httpListener = new ClientListener(
+                    state,
+                    security,
+                    new ClientListener.Port(
+                            settings.httpAddress(),
+                            TlsCredentials.Usage.HTTP_SERVER,
+                            state.restConnectionCount,
+                            FrontendState.MAX_REST_CONNECTIONS,
+                            accepted -> accepted.channel().pipeline().addLast(new RestConnection(accepted, endpoints))),
+                    handshakeQueues);
+            grpcListener = new ClientListener(
+                    state,
+                    security,
+                    new ClientListener.Port(
+                            settings.grpcAddress(),
+                            TlsCredentials.Usage.GRPC_SERVER,
+                            state.grpcConnectionCount,
+                            FrontendState.MAX_GRPC_CONNECTIONS,
+                            accepted -> Http2ServerConnection.install(accepted, endpoints)),
+                    handshakeQueues);
         } catch (RuntimeException e) {
-            httpListener.close();
+            handshakeQueues.forEach(queue -> queue.loop.close());
             throw e;
         }
-        sweepTimer =
-                state.loop.callAndWait(() -> state.loop.scheduleRepeating(SWEEP_PERIOD_NANOS, state::sweepConnections));
+        NodeLoop loop = transport.getLoop();
+        sweepTimer = loop.callAndWait(() -> loop.scheduleRepeating(state.tuning.sweepPeriodNanos(), state::startSweep));
     }
 
     public int getHttpPort() {
-        return httpListener.getPort();
+        return httpListener.getPortNumber();
     }
 
     public int getGrpcPort() {
-        return grpcListener.getPort();
+        return grpcListener.getPortNumber();
     }
 
     /**
-     * Asks clients to go elsewhere, with GOAWAY and {@code Connection: close}. The future completes once every call has
-     * ended and its reply is written. The backend refuses new calls in the meantime.
+     * Closes the ports, asks clients to go elsewhere with GOAWAY and {@code Connection: close}, and blocks until every
+     * call has its reply. {@code stopAdmission} runs once the requests in transit have arrived. Calls that are open
+     * after {@code timeout} get a fallback, and the result is then false.
      */
-    public CompletableFuture<Void> drain() {
-        CompletableFuture<Void> drained = new CompletableFuture<>();
-        state.loop.execute(() -> {
-            state.draining = true;
-            grpcListener.close();
-            List.copyOf(state.connections).forEach(ClientConnection::startDrain);
-            state.loop.schedule(DRAIN_GRACE_NANOS, () -> pollDrain(drained));
-        });
-        return drained;
+    public boolean drain(Duration timeout, Runnable stopAdmission) {
+        state.draining = true;
+        httpListener.closeGracefully();
+        grpcListener.closeGracefully();
+        state.connections.forEach(connection -> connection.execute(connection::retire));
+        waitUntil(() -> false, Duration.ofNanos(state.tuning.drainGraceNanos()));
+        stopAdmission.run();
+        if (waitUntil(() -> state.openCallCount.get() == 0, timeout)) {
+            return true;
+        }
+        state.connections.forEach(connection -> connection.execute(connection::failCalls));
+        waitUntil(() -> state.openCallCount.get() == 0, CLOSE_TIMEOUT);
+        return false;
     }
 
-    private void pollDrain(CompletableFuture<Void> drained) {
-        if (state.openCallCount == 0) {
-            drained.complete(null);
-        } else {
-            state.loop.schedule(DRAIN_POLL_NANOS, () -> pollDrain(drained));
+    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(DRAIN_POLL_PERIOD.toNanos());
         }
+        return true;
     }
 
     @Override
@@ -104,17 +129,35 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                 registry,
                 "open_calls",
                 "Inference calls from their first byte to their reply's last",
-                it -> it.openCallCount);
+                it -> it.openCallCount.get());
         registerGauge(registry, "buffered_bytes", "Bytes reserved for request and reply bodies", it ->
                 (double) it.budget.getReservedBytes());
-        registerCounter(registry, "buffer_refusals", "Calls refused at a limit on buffers or streams", it ->
-                (double) it.bufferRefusalCount);
-        registerCounter(registry, "slow_clients", "Calls ended because the client sent or read too slowly", it ->
-                (double) it.slowClientCount);
-        registerCounter(registry, "invalid_requests", "Malformed, oversized or unauthorized requests", it ->
-                (double) it.invalidRequestCount);
-        registerCounter(registry, "throttled_reads", "Times that a flooding connection waited for its turn", it ->
-                (double) it.readScheduler.getThrottleCount());
+        registerCounter(
+                registry,
+                "buffer_refusals",
+                "Calls refused at a limit on buffers or streams",
+                state.bufferRefusalCount);
+        registerCounter(
+                registry,
+                "slow_clients",
+                "Calls ended because the client sent or read too slowly",
+                state.slowClientCount);
+        registerCounter(
+                registry,
+                "invalid_requests",
+                "Malformed, oversized or unauthorized requests",
+                state.invalidRequestCount);
+        registerCounter(
+                registry,
+                "throttled_reads",
+                "Times that a flooding connection waited for its turn",
+                state.throttleCount);
+        registerCounter(registry, "handshakes", "TLS handshakes with clients that were started", state.handshakeCount);
+        registerCounter(
+                registry,
+                "abandoned_handshakes",
+                "Client connections that closed while they waited for a TLS handshake",
+                state.abandonedHandshakeCount);
     }
 
     private void registerGauge(
@@ -124,22 +167,19 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                 .register(registry);
     }
 
-    private void registerCounter(
-            MeterRegistry registry, String name, String description, ToDoubleFunction<FrontendState> value) {
-        FunctionCounter.builder("modelpool_gateway_" + name, state, value)
+    private static void registerCounter(MeterRegistry registry, String name, String description, LongAdder count) {
+        FunctionCounter.builder("modelpool_gateway_" + name, count, LongAdder::doubleValue)
                 .description(description)
                 .register(registry);
     }
 
-    /** Closes the ports and every connection, which cancels their calls. */
+    /** Closes the ports and every connection, which cancels their calls. Must not be called on an event loop. */
     @Override
     public void close() {
-        state.loop.execute(() -> {
-            httpListener.close();
-            grpcListener.close();
-            sweepTimer.cancel();
-            List.copyOf(state.connections).forEach(connection -> connection.channel.close());
-            state.codecThreads.close();
-        });
+        handshakeQueues.forEach(queue -> queue.loop.close());
+        state.routingLoop.loop.execute(sweepTimer::cancel);
+        state.connections.forEach(connection -> connection.execute(connection.channel::close));
+        waitUntil(state.connections::isEmpty, CLOSE_TIMEOUT);
+        state.codecThreads.close();
     }
 }

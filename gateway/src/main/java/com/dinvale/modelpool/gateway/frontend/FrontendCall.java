@@ -3,12 +3,11 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.core.routing.CallHandle;
-import com.dinvale.modelpool.core.routing.CallTrace;
-import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
@@ -22,17 +21,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One inference request on either protocol: receive, decompress, read the head, admit, decode, wait, encode, write.
- * Admission follows the last byte, so a slow sender holds no token and no slot. Steps on large bodies run on the
- * {@link CodecThreads}; everything else is confined to the event loop.
+ * One inference request on either protocol: receive, decompress, read the head, decode, wait, encode, write. A large
+ * body is admitted or refused as soon as its model is known, a small one at its last byte. Steps that take long run on
+ * the {@link CodecThreads}; everything else is confined to the connection's loop.
  */
-abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<ByteBuf> {
+abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
 
     private enum Phase {
         RECEIVING,
+        READING_HEAD,
+        AWAITING_ADMISSION,
         PROCESSING,
+        /** The policy forbids the call, and the routing loop checks whether that policy is current. */
+        CONFIRMING_DENIAL,
         /** The terminal reply has been passed to the connection. */
         WRITING,
         CLOSED
@@ -49,35 +52,34 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
     private final ClientConnection connection;
     private final FrontendState state;
     private final RequestCodec codec;
-    private final @Nullable CharSequence authorization;
+    private final RequestHeaders headers;
     private final long arrivalNanos;
-    private final long headerTimeoutNanos;
     private final RequestBody body;
     private final CallMemory memory;
     private Phase phase = Phase.RECEIVING;
     private Step step = Step.READ_HEAD;
     private String resultDigest = "";
     private long writeStartNanos;
-    private String modelName;
-    private @Nullable CallHandle<ByteBuf> handle;
+    private String modelName = "";
+    private @Nullable ModelPolicy model;
+    private int maxRequestBytes = Limits.MAX_REQUEST_BYTES;
+    private @Nullable BackendCall backendCall;
     private boolean admitted;
+    private boolean classified;
 
-    FrontendCall(
-            ClientConnection connection,
-            RequestCodec codec,
-            @Nullable CharSequence authorization,
-            long headerTimeoutNanos) {
+    FrontendCall(ClientConnection connection, RequestCodec codec, RequestHeaders headers) {
         this.connection = connection;
         this.state = connection.state;
         this.codec = codec;
-        this.authorization = authorization;
-        this.headerTimeoutNanos = headerTimeoutNanos;
-        modelName = codec.getModelName();
-        arrivalNanos = state.loop.getNanos();
+        this.headers = headers;
+        arrivalNanos = connection.getNanos();
         body = new RequestBody(getAllocator(), arrivalNanos);
         memory = new CallMemory(connection);
-        state.openCallCount++;
+        state.openCallCount.incrementAndGet();
     }
+
+    /** Lets the client send the rest of the body. May be called twice. */
+    abstract void allowBody(boolean critical);
 
     /** Returns how many bytes {@link #writeResult} needs in front of the encoded result. */
     abstract int getReplyPrefixBytes();
@@ -92,43 +94,111 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
 
     /** Announces the body, whose length may be {@link RequestBody#UNKNOWN_LENGTH}. */
     final void startBody(long bodyBytes, Compression compression) {
-        if (bodyBytes > Limits.MAX_REQUEST_BYTES) {
-            refuseBodySize(bodyBytes);
-        } else {
-            body.setFormat((int) bodyBytes, compression);
-            checkAccess(modelName.isEmpty() ? null : modelName);
+        body.setFormat(bodyBytes, compression);
+        if (applyPolicy() && !modelName.isEmpty()) {
+            onModelKnown();
         }
     }
 
-    private void refuseBodySize(long bodyBytes) {
-        refuseInvalid(
-                Reason.TOO_LARGE,
-                "the body has at least " + bodyBytes + " bytes; the limit is " + Limits.MAX_REQUEST_BYTES);
+    /** Checks the key and the size for the model that the codec names, if any. Returns false if that ends the call. */
+    private boolean applyPolicy() {
+        PolicySnapshot policy = state.backend.getPolicy();
+        modelName = codec.getModelName();
+        model = policy.findModel(modelName);
+        memory.setModel(model);
+        maxRequestBytes = model == null || model.getMaxRequestBytes() == 0
+                ? Limits.MAX_REQUEST_BYTES
+                : (int) Math.min(model.getMaxRequestBytes(), Limits.MAX_REQUEST_BYTES);
+        Failure denial = connection
+                .getLoop()
+                .clientKeys
+                .checkAccess(policy, headers.clientKey(), modelName.isEmpty() ? null : modelName);
+        if (denial != null) {
+            denyCall(policy, denial);
+            return false;
+        }
+        return checkBodySize(
+                Math.max(body.getAnnouncedBytes(), memory.getBuffer().readableBytes()));
     }
 
-    private boolean checkAccess(@Nullable String accessedModel) {
-        Failure failure = state.clientKeys.checkAccess(authorization, accessedModel);
-        if (failure != null) {
-            state.invalidRequestCount++;
-            onFailure(failure, CallTrace.NONE);
+    private boolean checkBodySize(long bodyBytes) {
+        if (bodyBytes > maxRequestBytes) {
+            denyCall(
+                    state.backend.getPolicy(),
+                    createInvalid(
+                            Reason.TOO_LARGE,
+                            "the body has at least " + bodyBytes + " bytes; the limit is " + maxRequestBytes));
         }
-        return failure == null;
+        return bodyBytes <= maxRequestBytes;
+    }
+
+    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@code policy} may be outdated. */
+    private void denyCall(PolicySnapshot policy, Failure denial) {
+        state.invalidRequestCount.increment();
+        classifyCall(true);
+        phase = Phase.CONFIRMING_DENIAL;
+        endBackendCall(denial);
+        releaseMemory();
+        String deniedModel = modelName;
+        connection.queryBackend(
+                () -> Objects.requireNonNullElse(state.checkLease(policy, deniedModel), denial), this::refuse);
+    }
+
+    private void onModelKnown() {
+        if (body.isAnnouncedSmall()) {
+            allowBody(isCritical());
+            return;
+        }
+        if (body.getAnnouncedBytes() != RequestBody.UNKNOWN_LENGTH) {
+            classifyCall(false);
+        }
+        startBackendCall(true);
+    }
+
+    private void startBackendCall(boolean early) {
+        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos);
+        backendCall = started;
+        started.start(early);
+    }
+
+    private void classifyCall(boolean refused) {
+        if (!classified) {
+            classified = true;
+            connection.recordCall(isCritical(), Math.max(body.getAnnouncedBytes(), body.getReceivedBytes()), refused);
+        }
     }
 
     /** Copies {@code data}. */
     final void appendBody(ByteBuf data) {
-        int receivedBytes = body.getReceivedBytes() + data.readableBytes();
+        int earlierBytes = body.getReceivedBytes();
+        int receivedBytes = earlierBytes + data.readableBytes();
         connection.recordRefusalRead(phase != Phase.RECEIVING);
         connection.recordUploadRead(receivedBytes > Limits.INLINE_BYTES);
-        if (phase != Phase.RECEIVING || !data.isReadable()) {
+        if (phase != Phase.RECEIVING || !data.isReadable() || !checkBodySize(receivedBytes)) {
             return;
         }
-        if (receivedBytes > body.getMaxBytes()) {
-            refuseBodySize(receivedBytes);
-        } else if (body.appendData(data, state.loop)) {
-            if (modelName.isEmpty()) {
-                modelName = body.peekModelName();
+        if (body.getAnnouncedBytes() != RequestBody.UNKNOWN_LENGTH && receivedBytes > body.getAnnouncedBytes()) {
+            refuseInvalid(Reason.BAD_REQUEST, "the body exceeds its announced " + body.getAnnouncedBytes() + " bytes");
+            return;
+        }
+        boolean allocated = body.appendData(data, connection.getLoop().loop);
+        if (modelName.isEmpty() && earlierBytes < RequestBody.PEEK_BYTES) {
+            body.peekHead(codec);
+            if (!codec.getModelName().isEmpty() && applyPolicy()) {
+                allocated = true;
+                onModelKnown();
             }
+        }
+        if (phase != Phase.RECEIVING) {
+            return;
+        }
+        if (receivedBytes > Limits.INLINE_BYTES) {
+            classifyCall(false);
+            if (modelName.isEmpty()) {
+                allowBody(false);
+            }
+        }
+        if (allocated) {
             reserveOrRefuse(body.getBytesToReserve());
         }
     }
@@ -137,11 +207,9 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
         if (phase != Phase.RECEIVING) {
             return;
         }
-        phase = Phase.PROCESSING;
+        phase = Phase.READING_HEAD;
         memory.setBuffer(body.takeBuffer());
-        if (body.isCompressed()
-                && isBufferSmall()
-                && !checkStep(memory.runStep(data -> body.inflate(data, Limits.INLINE_BYTES)))) {
+        if (body.isCompressed() && isBufferSmall() && !checkStep(memory.runStep(data -> body.tryInflateSmall(data)))) {
             return;
         }
         if (body.isCompressed()) {
@@ -155,32 +223,64 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
         runStep(Step.READ_HEAD, codec.isHeadSmall(memory.getBuffer().readableBytes()));
     }
 
-    private void requestAdmission() {
-        if (!modelName.equals(codec.getModelName())) {
-            modelName = codec.getModelName();
-            memory.releaseReservation();
+    private void onHeadRead() {
+        // A protobuf message may repeat a field, and the last value counts.
+        if (backendCall != null
+                && !(backendCall.getModelName().equals(codec.getModelName())
+                        && backendCall.getModelVersion().equals(codec.getModelVersion()))) {
+            endBackendCall(null);
+            admitted = false;
         }
-        if (state.isStarting()) {
-            refuse(state.createFailure(Reason.POLICY_STALE, modelName, "this gateway is not ready yet; try another"));
-        } else if (checkAccess(modelName) && reserveOrRefuse(memory.getBuffer().capacity())) {
-            handle = state.backend.startCall(this);
+        if (!applyPolicy() || !reserveOrRefuse(memory.getBuffer().capacity())) {
+            return;
+        }
+        phase = Phase.AWAITING_ADMISSION;
+        if (backendCall == null) {
+            startBackendCall(false);
+        } else {
+            backendCall.limitTimeout(codec.getTimeoutNanos());
+            decodeIfAdmitted();
         }
     }
 
-    @Override
-    public final void onAdmitted(CallHandle<ByteBuf> handle) {
-        this.handle = handle;
-        admitted = true;
-        if (isBufferSmall() && isCritical()) {
-            connection.recordCriticalCall(arrivalNanos);
+    /** The model has no {@link UploadPermits permit} for an early admission, so admission follows the last byte. */
+    final void onDeferred(BackendCall source) {
+        if (source.equals(backendCall)) {
+            backendCall = null;
+            if (phase == Phase.AWAITING_ADMISSION) {
+                startBackendCall(false);
+            } else if (phase == Phase.RECEIVING) {
+                allowBody(isCritical());
+            }
         }
-        runStep(Step.DECODE_INPUTS, isBufferSmall());
+    }
+
+    final void onAdmitted(BackendCall source, @Nullable ModelSignature signature) {
+        if (source.equals(backendCall)) {
+            codec.setSignature(signature);
+            admitted = true;
+            if (isCritical()) {
+                connection.recordCriticalCall(arrivalNanos);
+            }
+            if (phase == Phase.RECEIVING) {
+                allowBody(isCritical());
+            }
+            decodeIfAdmitted();
+        }
+    }
+
+    private void decodeIfAdmitted() {
+        if (admitted && phase == Phase.AWAITING_ADMISSION) {
+            phase = Phase.PROCESSING;
+            classifyCall(false);
+            runStep(Step.DECODE_INPUTS, isBufferSmall() || codec.sharesAllContents());
+        }
     }
 
     private void submitInputs() {
         // Shared contents keep the whole body allocated, so the reservation never shrinks here.
         if (reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
-            Objects.requireNonNull(handle).submitInputs(memory.takeBuffer());
+            Objects.requireNonNull(backendCall).submitInputs(memory.takeBuffer());
         }
     }
 
@@ -189,18 +289,21 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
     }
 
     private boolean isCritical() {
-        ModelPolicy model = state.backend.getPolicy().findModel(modelName);
         return model != null && model.getPriority() == Priority.CRITICAL;
     }
 
-    @Override
-    public final void onResult(String digest, ByteBuf outputs, CallTrace trace) {
-        handle = null;
+    /** Takes ownership of {@code outputs}. */
+    final void onResult(String digest, ByteBuf outputs) {
+        backendCall = null;
         if (hasReplied() || !reserveOrRefuse(outputs.readableBytes())) {
+            outputs.release();
             return;
         }
-        memory.setBuffer(outputs.retainedSlice());
+        memory.setBuffer(outputs);
         resultDigest = digest;
+        if (!isBufferSmall()) {
+            connection.recordCall(isCritical(), outputs.readableBytes(), false);
+        }
         runStep(Step.ENCODE_REPLY, isBufferSmall());
     }
 
@@ -216,7 +319,7 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
         step = next;
         if (inline) {
             finishStep(memory.runStep(this));
-        } else if (!memory.submitStep(modelName, isCritical(), this, this::finishStep)) {
+        } else if (!memory.submitStep(this, this::finishStep)) {
             refuseForMemory();
         }
     }
@@ -225,7 +328,7 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
     @Override
     public final ByteBuf apply(ByteBuf data) {
         return switch (step) {
-            case INFLATE -> body.inflate(data, Limits.MAX_REQUEST_BYTES);
+            case INFLATE -> body.inflate(data, maxRequestBytes);
             case READ_HEAD -> {
                 codec.readHead(data);
                 yield data.retain();
@@ -239,7 +342,7 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
         if (checkStep(error)) {
             switch (step) {
                 case INFLATE -> readHead();
-                case READ_HEAD -> requestAdmission();
+                case READ_HEAD -> onHeadRead();
                 case DECODE_INPUTS -> submitInputs();
                 case ENCODE_REPLY -> writeReply();
             }
@@ -265,7 +368,7 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
 
     /** Sets the reservation to {@code byteCount}; if that does not fit, ends the call and returns false. */
     private boolean reserveOrRefuse(long byteCount) {
-        boolean reserved = memory.tryReserve(modelName, byteCount);
+        boolean reserved = memory.tryReserve(byteCount);
         if (!reserved) {
             refuseForMemory();
         }
@@ -273,33 +376,49 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
     }
 
     private void refuseForMemory() {
-        state.bufferRefusalCount++;
+        state.bufferRefusalCount.increment();
         refuse(state.createFailure(
-                admitted ? Reason.DEADLINE : Reason.NO_CAPACITY,
+                phase == Phase.PROCESSING ? Reason.DEADLINE : Reason.NO_CAPACITY,
                 modelName,
                 "this gateway's buffer limit for the model or the connection is reached"));
     }
 
     final void refuseInvalid(Reason reason, String detail) {
-        state.invalidRequestCount++;
-        refuse(Failure.createInvalid(reason, (modelName.isEmpty() ? "" : "model '" + modelName + "': ") + detail));
+        state.invalidRequestCount.increment();
+        refuse(createInvalid(reason, detail));
     }
 
-    /** Ends the call with a failure that the front end has decided, through the backend if that has the call. */
-    final void refuse(Failure failure) {
-        if (handle != null && !hasReplied()) {
-            handle.rejectInputs(failure);
+    private Failure createInvalid(Reason reason, String detail) {
+        return Failure.createInvalid(reason, (modelName.isEmpty() ? "" : "model '" + modelName + "': ") + detail);
+    }
+
+    /** Ends the call because the gateway is about to exit. */
+    public final void failForShutdown() {
+        refuse(
+                phase == Phase.PROCESSING
+                        ? state.createFailure(
+                                Reason.DEADLINE, modelName, "no result within this gateway's drain timeout")
+                        : state.createFailure(
+                                Reason.DRAINING, modelName, "this gateway is shutting down; try another"));
+    }
+
+    final void onFailure(BackendCall source, Failure failure) {
+        if (source.equals(backendCall)) {
+            backendCall = null;
+            refuse(failure);
         }
-        onFailure(failure, CallTrace.NONE);
     }
 
-    @Override
-    public final void onFailure(Failure failure, CallTrace trace) {
+    /** Ends the call with {@code failure}, unless it has a reply already. */
+    final void refuse(Failure failure) {
         if (hasReplied()) {
             return;
         }
-        connection.recordRefusalRead(failure.reason().getOutcome() != Outcome.FALLBACK);
+        boolean refused = failure.reason().getOutcome() != Outcome.FALLBACK;
+        classifyCall(refused);
+        connection.recordRefusalRead(refused);
         phase = Phase.WRITING;
+        endBackendCall(failure);
         releaseMemory();
         writeFailure(
                 failure.message().length() <= MAX_MESSAGE_LENGTH
@@ -311,31 +430,38 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
                                 failure.retryAfterMillis()));
     }
 
+    private void endBackendCall(@Nullable Failure failure) {
+        BackendCall ended = backendCall;
+        backendCall = null;
+        if (ended != null) {
+            ended.end(failure);
+        }
+    }
+
     private boolean hasReplied() {
         return phase == Phase.WRITING || phase == Phase.CLOSED;
     }
 
     /** The reply has left the gateway's buffers, or the client has gone. */
-    public final void close() {
-        if (phase == Phase.CLOSED) {
-            return;
+    public void close() {
+        if (phase != Phase.CLOSED) {
+            phase = Phase.CLOSED;
+            state.openCallCount.decrementAndGet();
+            endBackendCall(null);
+            releaseMemory();
         }
-        boolean cancelled = !hasReplied();
-        phase = Phase.CLOSED;
-        state.openCallCount--;
-        if (cancelled && handle != null) {
-            handle.cancel();
-        }
-        releaseMemory();
     }
 
     /** Ends the call if it has waited too long for its client to send or to read. */
     public final void checkTimeout(long nowNanos) {
-        long timeoutNanos = state.getTransferTimeoutNanos(memory.isAccountExhausted());
+        FrontendTuning tuning = state.tuning;
+        long timeoutNanos = memory.wasExhaustedSince(nowNanos - 2 * tuning.sweepPeriodNanos())
+                ? tuning.shortageTimeoutNanos()
+                : tuning.transferTimeoutNanos();
         if (phase == Phase.RECEIVING
                 && (nowNanos - body.getProgressNanos() > timeoutNanos
-                        || nowNanos - arrivalNanos > state.getTransferTimeoutNanos(false))) {
-            state.slowClientCount++;
+                        || nowNanos - arrivalNanos > tuning.transferTimeoutNanos())) {
+            state.slowClientCount.increment();
             refuse(state.createFailure(
                     Reason.NO_CAPACITY,
                     modelName,
@@ -343,7 +469,7 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
         } else if (phase == Phase.WRITING && writeStartNanos == 0) {
             writeStartNanos = nowNanos;
         } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > timeoutNanos) {
-            state.slowClientCount++;
+            state.slowClientCount.increment();
             abortReply();
         }
     }
@@ -355,25 +481,5 @@ abstract class FrontendCall implements InferenceCall<ByteBuf>, UnaryOperator<Byt
 
     private ByteBufAllocator getAllocator() {
         return connection.channel.alloc();
-    }
-
-    @Override
-    public final String getModelName() {
-        return modelName;
-    }
-
-    @Override
-    public final String getModelVersion() {
-        return codec.getModelVersion();
-    }
-
-    @Override
-    public final long getArrivalNanos() {
-        return arrivalNanos;
-    }
-
-    @Override
-    public final long getTimeoutNanos() {
-        return Math.min(headerTimeoutNanos, codec.getTimeoutNanos());
     }
 }

@@ -3,81 +3,101 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import com.dinvale.modelpool.transport.Transport;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
-/** What the connections of one {@link Frontend} share. Confined to the event loop. */
+/** What the connections of one {@link Frontend} share, across its event loops. Thread-safe. */
 final class FrontendState {
     static final int MAX_REST_CONNECTIONS = 8192;
     static final int MAX_GRPC_CONNECTIONS = 2048;
-    /** How long a client may take to send one request or to read one reply. */
-    private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
-
-    /** One model's share of the buffers and the codec threads. */
+    /** One model's share of the buffers, the codec threads and the early admissions. */
     static final class ModelAccount {
         final BufferBudget.Usage usage = new BufferBudget.Usage();
         final CodecThreads.TaskQueue codecTasks = new CodecThreads.TaskQueue();
-        /** Whether a reservation has failed since the last sweep. */
-        boolean exhausted;
+        final UploadPermits uploadPermits = new UploadPermits();
+
+        /** When a reservation last failed; 0 if none has. */
+        volatile long exhaustedNanos;
     }
 
-    final NodeLoop loop;
     final InferenceBackend backend;
-    final ClientKeys clientKeys;
+    final KeyMode keyMode;
+    final long maxConnectionAgeNanos;
+
+    /** The loop to which the backend is confined. */
+    final ConnectionLoop routingLoop;
+
     final CodecThreads codecThreads;
-    final ReadScheduler readScheduler;
-    final RestReplies restReplies = new RestReplies();
-    final GrpcHeaders grpcHeaders = new GrpcHeaders();
     final BufferBudget budget = new BufferBudget();
     final BufferBudget.Usage metadataUsage = new BufferBudget.Usage();
-    final Set<ClientConnection> connections = new HashSet<>();
-    private final Map<String, ModelAccount> accounts = new HashMap<>();
+    final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+    final AtomicInteger restConnectionCount = new AtomicInteger();
+    final AtomicInteger grpcConnectionCount = new AtomicInteger();
+    final AtomicInteger openCallCount = new AtomicInteger();
+    final AtomicInteger openStreamCount = new AtomicInteger();
+    final LongAdder bufferRefusalCount = new LongAdder();
+    final LongAdder slowClientCount = new LongAdder();
+    final LongAdder invalidRequestCount = new LongAdder();
+    final LongAdder throttleCount = new LongAdder();
+    final LongAdder handshakeCount = new LongAdder();
+    final LongAdder abandonedHandshakeCount = new LongAdder();
 
-    /** Replaces a timeout while the resource that it protects is exhausted. */
-    long shortageTimeoutNanos = TimeUnit.SECONDS.toNanos(1);
+    volatile FrontendTuning tuning = FrontendTuning.DEFAULT;
+    volatile boolean draining;
 
+    private final IoLoops ioLoops;
+    private final Map<NodeLoop, ConnectionLoop> loops = new ConcurrentHashMap<>();
+    private final Map<String, ModelAccount> accounts = new ConcurrentHashMap<>();
+    private final ModelAccount unknownModelAccount = new ModelAccount();
+
+    /** Confined to the routing loop. */
     private boolean started;
 
-    boolean draining;
-    int openCallCount;
-    int openStreamCount;
-    int grpcConnectionCount;
-    long bufferRefusalCount;
-    long slowClientCount;
-    long invalidRequestCount;
-
-    FrontendState(NodeLoop loop, InferenceBackend backend, boolean keysRequired) {
-        this.loop = loop;
+    FrontendState(Transport transport, InferenceBackend backend, Frontend.Settings settings) {
         this.backend = backend;
-        clientKeys = new ClientKeys(backend, keysRequired);
-        codecThreads = new CodecThreads(loop);
-        readScheduler = new ReadScheduler(loop);
+        keyMode = settings.keyMode();
+        maxConnectionAgeNanos = settings.maxConnectionAge().toNanos();
+        ioLoops = transport.getIoLoops();
+        codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
+        routingLoop = getLoop(transport.getLoop());
     }
 
-    /** Whether the gateway has never been ready. Until it is, a call would be slow, or miss replicas that exist. */
+    ConnectionLoop getLoop(NodeLoop loop) {
+        return loops.computeIfAbsent(loop, unused -> new ConnectionLoop(loop, keyMode, throttleCount));
+    }
+
+    ConnectionLoop selectIoLoop(boolean critical) {
+        return getLoop(ioLoops.selectLoop(critical ? Priority.CRITICAL : Priority.BULK));
+    }
+
+    /**
+     * Whether the gateway has never been ready. Until it is, a call would be slow, or miss replicas that exist. Called
+     * on the routing loop.
+     */
     boolean isStarting() {
         started = started || draining || backend.isReady();
         return !started;
     }
 
     /** Names that the policy does not have share one account. */
-    ModelAccount getAccount(String modelName) {
-        ModelAccount account = accounts.get(modelName);
-        return account != null
-                ? account
-                : accounts.computeIfAbsent(
-                        backend.getPolicy().findModel(modelName) == null ? "" : modelName, name -> new ModelAccount());
+    ModelAccount getAccount(@Nullable ModelPolicy model) {
+        return model == null
+                ? unknownModelAccount
+                : accounts.computeIfAbsent(model.getName(), name -> new ModelAccount());
     }
 
     /** Creates an overload or a fallback that the front end itself has decided. */
@@ -92,31 +112,33 @@ final class FrontendState {
                         : 0);
     }
 
-    /** Counts a malformed request, and returns its failure. */
-    Failure recordInvalidRequest(InvalidInputException cause) {
-        invalidRequestCount++;
-        return Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(cause.getMessage()));
+    /** Returns null if an answer that follows from {@code policy} is still valid. Called on the routing loop. */
+    @Nullable
+    Failure checkLease(PolicySnapshot policy, String modelName) {
+        return backend.hasLease() && backend.getPolicy().getRevision() == policy.getRevision()
+                ? null
+                : createFailure(
+                        Reason.POLICY_STALE,
+                        modelName,
+                        "this gateway cannot confirm that its models and client keys are current; try another");
     }
 
-    long getTransferTimeoutNanos(boolean shortage) {
-        return shortage ? shortageTimeoutNanos : TRANSFER_TIMEOUT_NANOS;
+    /** Counts a malformed request, and returns its failure. */
+    Failure recordInvalidRequest(InvalidInputException cause) {
+        invalidRequestCount.increment();
+        return Failure.createInvalid(Reason.BAD_REQUEST, String.valueOf(cause.getMessage()));
     }
 
     long getIdleTimeoutNanos(boolean grpc) {
         boolean shortage = grpc
-                ? grpcConnectionCount > MAX_GRPC_CONNECTIONS * 7 / 8
-                : connections.size() - grpcConnectionCount > MAX_REST_CONNECTIONS * 7 / 8;
-        return shortage ? shortageTimeoutNanos : IDLE_TIMEOUT_NANOS;
+                ? grpcConnectionCount.get() > MAX_GRPC_CONNECTIONS * 7 / 8
+                : restConnectionCount.get() > MAX_REST_CONNECTIONS * 7 / 8;
+        return shortage ? tuning.shortageTimeoutNanos() : tuning.idleTimeoutNanos();
     }
 
-    /** Ends the calls and connections that have timed out. One periodic sweep spares each request a timer. */
-    void sweepConnections() {
-        long nowNanos = loop.getNanos();
-        for (ClientConnection connection : List.copyOf(connections)) {
-            connection.checkTimeouts(nowNanos);
-        }
-        accounts.values().forEach(account -> account.exhausted = false);
-        accounts.values()
-                .removeIf(account -> account.usage.getTotalBytes() == 0 && account.codecTasks.getLength() == 0);
+    /** Has every loop apply the timeouts of its connections. */
+    void startSweep() {
+        loops.values().forEach(ConnectionLoop::startSweep);
+        accounts.keySet().removeIf(name -> backend.getPolicy().findModel(name) == null);
     }
 }

@@ -8,31 +8,21 @@ import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A {@code ModelInfer} call: one length-prefixed message, split over DATA frames in any way. */
-final class GrpcCall extends FrontendCall implements StreamCall {
-    private final Http2ServerConnection connection;
-    private final Http2Stream stream;
+final class GrpcCall extends Http2Call {
     private final Compression encoding;
     private int prefixByteCount;
     private long prefix;
     private long remainingBytes;
 
-    GrpcCall(
-            Http2ServerConnection connection,
-            Http2Stream stream,
-            @Nullable CharSequence authorization,
-            long timeoutNanos,
-            Compression encoding) {
-        super(connection.getClient(), new GrpcCodec(), authorization, timeoutNanos);
-        this.connection = connection;
-        this.stream = stream;
+    GrpcCall(Http2ServerConnection connection, Http2Stream stream, RequestHeaders headers, Compression encoding) {
+        super(connection, stream, new GrpcCodec(), headers);
         this.encoding = encoding;
     }
 
     @Override
-    public void readData(ByteBuf data, boolean endOfStream) {
+    void readBody(ByteBuf data, boolean endOfStream) {
         while (prefixByteCount < PREFIX_BYTES && data.isReadable()) {
             prefix = prefix << 8 | data.readUnsignedByte();
             if (++prefixByteCount == PREFIX_BYTES) {
@@ -60,6 +50,7 @@ final class GrpcCall extends FrontendCall implements StreamCall {
                     Reason.BAD_REQUEST,
                     "the message's compression flag is " + flag + ", but grpc-encoding is " + encoding);
         } else {
+            upload.setLength(PREFIX_BYTES + remainingBytes);
             startBody(remainingBytes, flag == 1 ? encoding : Compression.IDENTITY);
         }
     }
@@ -77,11 +68,7 @@ final class GrpcCall extends FrontendCall implements StreamCall {
 
     @Override
     void writeFailure(Failure failure) {
+        upload.end();
         connection.writeGrpcFailure(stream, failure);
-    }
-
-    @Override
-    void abortReply() {
-        connection.abortStream(stream);
     }
 }

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Parses and creates the headers and trailers of gRPC. Confined to the event loop. */
+/** Parses and creates the headers and trailers of gRPC. Confined to one event loop. */
 final class GrpcHeaders {
     /** The compression flag and the length that precede each message. */
     static final int PREFIX_BYTES = 5;
@@ -28,18 +29,15 @@ final class GrpcHeaders {
     static final AsciiString ENCODING = AsciiString.cached("grpc-encoding");
     static final AsciiString PUSHBACK = AsciiString.cached("grpc-retry-pushback-ms");
     static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
+    private static final AsciiString ACCEPT_ENCODING = AsciiString.cached("grpc-accept-encoding");
+    private static final AsciiString ACCEPTED_ENCODINGS = AsciiString.cached(Compression.ACCEPTED_NAMES);
     private static final AsciiString STATUS = AsciiString.cached("grpc-status");
     private static final AsciiString MESSAGE = AsciiString.cached("grpc-message");
     private static final AsciiString OK = HttpResponseStatus.OK.codeAsText();
     private static final int MAX_TIMEOUT_DIGITS = 8;
 
     static final Http2Headers RESPONSE = ReadOnlyHttp2Headers.serverHeaders(
-            false,
-            OK,
-            HttpHeaderNames.CONTENT_TYPE,
-            CONTENT_TYPE,
-            AsciiString.cached("grpc-accept-encoding"),
-            AsciiString.cached("gzip,deflate"));
+            false, OK, HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE, ACCEPT_ENCODING, ACCEPTED_ENCODINGS);
     static final Http2Headers SUCCESS = ReadOnlyHttp2Headers.trailers(false, STATUS, AsciiString.cached("0"));
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -71,16 +69,18 @@ final class GrpcHeaders {
         return unit.toNanos(value);
     }
 
-    static Http2Headers createUnimplemented(String path) {
+    static Http2Headers createUnimplemented(String message) {
         return ReadOnlyHttp2Headers.serverHeaders(
                 false,
                 OK,
                 HttpHeaderNames.CONTENT_TYPE,
                 CONTENT_TYPE,
+                ACCEPT_ENCODING,
+                ACCEPTED_ENCODINGS,
                 STATUS,
                 AsciiString.of("12"),
                 MESSAGE,
-                AsciiString.of(encodeText("method " + path + " is not part of the Open Inference Protocol")));
+                AsciiString.of(encodeText(message)));
     }
 
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */

@@ -4,27 +4,18 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A REST inference request on an HTTP/2 stream. */
-final class Http2RestCall extends FrontendCall implements StreamCall {
-    private final Http2ServerConnection connection;
-    private final Http2Stream stream;
+final class Http2RestCall extends Http2Call {
     private final JsonCodec codec;
 
-    Http2RestCall(
-            Http2ServerConnection connection,
-            Http2Stream stream,
-            JsonCodec codec,
-            @Nullable CharSequence authorization) {
-        super(connection.getClient(), codec, authorization, Long.MAX_VALUE);
-        this.connection = connection;
-        this.stream = stream;
+    Http2RestCall(Http2ServerConnection connection, Http2Stream stream, JsonCodec codec, RequestHeaders headers) {
+        super(connection, stream, codec, headers);
         this.codec = codec;
     }
 
     @Override
-    public void readData(ByteBuf data, boolean endOfStream) {
+    void readBody(ByteBuf data, boolean endOfStream) {
         appendBody(data);
         if (endOfStream) {
             finishBody();
@@ -50,11 +41,7 @@ final class Http2RestCall extends FrontendCall implements StreamCall {
 
     @Override
     void writeFailure(Failure failure) {
+        upload.end();
         connection.writeRestFailure(stream, failure);
-    }
-
-    @Override
-    void abortReply() {
-        connection.abortStream(stream);
     }
 }

@@ -19,7 +19,7 @@ final class Http2RestMetadataCall implements StreamCall {
         this.stream = stream;
         this.headOnly = headOnly;
         reservation = new MetadataReservation(connection.getClient());
-        arrivalNanos = connection.getClient().state.loop.getNanos();
+        arrivalNanos = connection.getClient().getNanos();
     }
 
     void writeReply(RestReply reply) {
@@ -39,17 +39,21 @@ final class Http2RestMetadataCall implements StreamCall {
     }
 
     @Override
-    public void readData(ByteBuf data, boolean endOfStream) {
+    public void readData(ByteBuf data, int paddingBytes, boolean endOfStream) {
         connection.getClient().recordRefusalRead(data.isReadable());
     }
 
     @Override
     public void checkTimeout(long nowNanos) {
-        if (nowNanos - arrivalNanos > connection.getClient().state.getTransferTimeoutNanos(false)) {
+        if (nowNanos - arrivalNanos > connection.getClient().state.tuning.transferTimeoutNanos()) {
             ended = true;
             connection.abortStream(stream);
         }
     }
+
+    /** The reply follows within a loop iteration. */
+    @Override
+    public void failForShutdown() {}
 
     @Override
     public void close() {

@@ -4,9 +4,9 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
@@ -22,6 +22,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,11 +34,8 @@ import org.slf4j.LoggerFactory;
  * One connection of the gRPC port, directly on Netty's HTTP/2 codec. The replies of one loop iteration share a system
  * call.
  */
-final class Http2ServerConnection extends Http2ConnectionHandler {
+final class Http2ServerConnection extends Http2ConnectionHandler implements ClientConnection.Protocol {
     static final int MAX_STREAMS_PER_CONNECTION = 4096;
-    /** The buffer budget bounds memory, so the windows only have to cover the bandwidth-delay product. */
-    private static final int WINDOW_BYTES = 8 << 20;
-
     private static final int MAX_HEADER_BYTES = 8192;
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
@@ -49,6 +47,7 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
     private final StreamRouter router;
     private final Http2Connection.PropertyKey callKey;
     private final Http2ReplyBatch replyBatch;
+    private final UploadWindows windows;
     private final Runnable flushTask = this::flushWrites;
     private @Nullable ChannelHandlerContext context;
     private boolean flushScheduled;
@@ -59,22 +58,21 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
     /** The stream whose last frame is being read; the codec marks it half-closed only afterwards. */
     private @Nullable Http2Stream endingStream;
 
-    static void install(FrontendState state, HttpHandler endpoints, Channel channel) {
-        Http2ServerConnection connection = new Builder(state, endpoints, channel).build();
-        channel.pipeline().addLast(connection.replyBatch, connection);
-        state.grpcConnectionCount++;
-        channel.closeFuture().addListener(closed -> state.grpcConnectionCount--);
+    static void install(ClientListener.Accepted accepted, HttpHandler endpoints) {
+        Http2ServerConnection connection = new Builder(accepted, endpoints).build();
+        accepted.channel().pipeline().addLast(connection.replyBatch, connection);
     }
 
     private Http2ServerConnection(
             Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
         super(decoder, encoder, settings);
-        state = builder.state;
-        client = new ClientConnection(state, builder.channel, this::checkTimeouts, this::sendGoAway);
-        lastActiveNanos = state.loop.getNanos();
+        client = new ClientConnection(builder.accepted, this, true);
+        state = client.state;
+        lastActiveNanos = client.getNanos();
         callKey = connection().newKey();
-        router = new StreamRouter(this, new RestApi(state, builder.endpoints, builder.channel));
+        router = new StreamRouter(this, new RestApi(client, builder.endpoints));
         replyBatch = new Http2ReplyBatch(this);
+        windows = (UploadWindows) decoder.flowController();
         FrameListener listener = new FrameListener();
         connection().addListener(listener);
         decoder.frameListener(listener);
@@ -92,13 +90,11 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
     public void handlerAdded(ChannelHandlerContext context) throws Exception {
         this.context = context;
         super.handlerAdded(context);
+        windows.refillConnectionWindow();
     }
 
-    @Override
-    public void channelActive(ChannelHandlerContext context) throws Exception {
-        super.channelActive(context);
-        decoder().flowController().incrementWindowSize(connection().connectionStream(), WINDOW_BYTES);
-        scheduleFlush();
+    UploadWindows.Upload createUpload(Http2Stream stream) {
+        return windows.new Upload(stream.id());
     }
 
     @Override
@@ -156,9 +152,12 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
         }
     }
 
-    /** A failure has no reservation, so its body is left out rather than kept until the client's window has room. */
     void writeRestFailure(Http2Stream stream, Failure failure) {
-        RestReply reply = state.restReplies.encodeFailure(failure);
+        writeRestFailure(stream, client.getLoop().restReplies.encodeFailure(failure));
+    }
+
+    /** A failure has no reservation, so its body is left out rather than kept until the client's window has room. */
+    void writeRestFailure(Http2Stream stream, RestReply reply) {
         ByteBuf body = replyBatch.accepts(stream, reply.body.length)
                 ? Unpooled.wrappedBuffer(reply.body)
                 : Unpooled.EMPTY_BUFFER;
@@ -167,7 +166,10 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
 
     void writeGrpcFailure(Http2Stream stream, Failure failure) {
         writeReply(
-                stream, state.grpcHeaders.createFailure(failure, stream.isHeadersSent()), Unpooled.EMPTY_BUFFER, null);
+                stream,
+                client.getLoop().grpcHeaders.createFailure(failure, stream.isHeadersSent()),
+                Unpooled.EMPTY_BUFFER,
+                null);
     }
 
     /** Takes ownership of {@code message}, which has its length prefix. More messages may follow. */
@@ -223,46 +225,90 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
     private void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
-            state.loop.execute(flushTask);
+            client.getLoop().loop.execute(flushTask);
         }
     }
 
     private void flushWrites() {
         flushScheduled = false;
         flush(getContext());
+        client.moveIfNeeded();
     }
 
-    /** Asks the client to open no more streams. The last stream id is the maximum, so that none in transit is lost. */
-    private void sendGoAway() {
+    /** The last stream id is the maximum, so that no stream in transit is lost. */
+    @Override
+    public void retireConnection() {
+        sendGoAway(Integer.MAX_VALUE);
+    }
+
+    private void sendGoAway(int lastStreamId) {
         goAway(
                 getContext(),
-                Integer.MAX_VALUE,
+                lastStreamId,
                 Http2Error.NO_ERROR.code(),
                 Unpooled.EMPTY_BUFFER,
                 getContext().newPromise());
         scheduleFlush();
     }
 
-    private void checkTimeouts(long nowNanos) {
-        List<StreamCall> calls = new ArrayList<>();
+    /** Names the last stream that was read, so that the client may repeat later ones elsewhere. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+        if (connection().goAwaySent() && client.channel.isActive()) {
+            sendGoAway(Math.min(
+                    connection().remote().lastStreamCreated(),
+                    connection().remote().lastStreamKnownByPeer()));
+        }
+        super.close(context, promise);
+    }
+
+    private List<Http2Stream> listStreams() {
+        List<Http2Stream> streams = new ArrayList<>();
         try {
-            connection().forEachActiveStream(stream -> {
-                StreamCall call = stream.getProperty(callKey);
-                if (call != null) {
-                    calls.add(call);
-                }
-                return true;
-            });
+            connection().forEachActiveStream(streams::add);
         } catch (Http2Exception e) {
             throw new AssertionError("the visitor throws nothing", e);
         }
+        return streams;
+    }
+
+    private List<StreamCall> listCalls() {
+        return listStreams().stream()
+                .map(stream -> stream.<StreamCall>getProperty(callKey))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public void checkTimeouts(long nowNanos) {
+        windows.resumeUploads();
+        List<StreamCall> calls = listCalls();
         calls.forEach(call -> call.checkTimeout(nowNanos));
+        long timeoutNanos = state.getIdleTimeoutNanos(true);
+        if (client.isRetired()) {
+            timeoutNanos = Math.min(timeoutNanos, state.tuning.transferTimeoutNanos());
+        }
         if (!calls.isEmpty() || active) {
             lastActiveNanos = nowNanos;
             active = false;
-        } else if (nowNanos - lastActiveNanos > state.getIdleTimeoutNanos(true)) {
+        } else if (nowNanos - lastActiveNanos > timeoutNanos) {
             client.channel.close();
         }
+    }
+
+    @Override
+    public void failCalls() {
+        listCalls().forEach(StreamCall::failForShutdown);
+    }
+
+    @Override
+    public boolean hasPendingWrites() {
+        return flushScheduled || listStreams().stream().anyMatch(encoder().flowController()::hasFlowControlled);
+    }
+
+    @Override
+    public void closeCalls() {
+        connection().close(ImmediateEventExecutor.INSTANCE.newPromise());
     }
 
     private final class FrameListener extends Http2EventAdapter {
@@ -289,25 +335,24 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
         @Override
         public int onDataRead(
                 ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
-            int byteCount = data.readableBytes() + padding;
             Http2Stream stream = connection().stream(streamId);
             endingStream = endOfStream ? stream : null;
             StreamCall call = stream.getProperty(callKey);
             if (call != null) {
-                call.readData(data, endOfStream);
+                call.readData(data, padding, endOfStream);
             }
-            return byteCount;
+            return 0;
         }
 
         @Override
         public void onStreamActive(Http2Stream stream) {
             active = true;
-            state.openStreamCount++;
+            state.openStreamCount.incrementAndGet();
         }
 
         @Override
         public void onStreamClosed(Http2Stream stream) {
-            state.openStreamCount--;
+            state.openStreamCount.decrementAndGet();
             StreamCall call = stream.removeProperty(callKey);
             if (call != null) {
                 call.close();
@@ -316,14 +361,12 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
     }
 
     private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2ServerConnection, Builder> {
-        private final FrontendState state;
+        private final ClientListener.Accepted accepted;
         private final HttpHandler endpoints;
-        private final Channel channel;
 
-        Builder(FrontendState state, HttpHandler endpoints, Channel channel) {
-            this.state = state;
+        Builder(ClientListener.Accepted accepted, HttpHandler endpoints) {
+            this.accepted = accepted;
             this.endpoints = endpoints;
-            this.channel = channel;
         }
 
         @Override
@@ -334,10 +377,10 @@ final class Http2ServerConnection extends Http2ConnectionHandler {
                     .flowController(new DefaultHttp2RemoteFlowController(
                             connection, new UniformStreamByteDistributor(connection)));
             connection.remote().maxActiveStreams(MAX_STREAMS_PER_CONNECTION);
+            connection.local().flowController(new UploadWindows());
             connection(connection);
             initialSettings(new Http2Settings()
                     .maxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
-                    .initialWindowSize(WINDOW_BYTES)
                     .maxHeaderListSize(MAX_HEADER_BYTES));
             // Indexing the jittered pushback would evict the repeated trailers from the HPACK table.
             headerSensitivityDetector((name, value) -> GrpcHeaders.PUSHBACK.contentEquals(name));

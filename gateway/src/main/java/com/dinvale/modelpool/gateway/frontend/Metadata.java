@@ -1,42 +1,54 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.TensorSpec;
+import com.dinvale.modelpool.api.proto.inference.DataType;
+import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataResponse;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The answers to metadata calls, which are the same on both protocols. */
+/** The answers to metadata calls, which are the same on both protocols. Called on the routing loop. */
 final class Metadata {
     static final ServerMetadataResponse SERVER = ServerMetadataResponse.newBuilder()
             .setName("modelpool")
             .setVersion(
                     Objects.requireNonNullElse(Metadata.class.getPackage().getImplementationVersion(), "development"))
             .addExtensions("binary_tensor_data")
+            .addExtensions("model_configuration")
             .build();
 
     private Metadata() {}
 
+    /** Returns null if the caller may see what describes the server. */
+    static @Nullable Failure checkServer(FrontendState state, @Nullable String clientKey) {
+        PolicySnapshot policy = state.backend.getPolicy();
+        Failure denial = state.routingLoop.clientKeys.checkAccess(policy, clientKey, null);
+        Failure stale = clientKey == null && denial == null ? null : state.checkLease(policy, "");
+        return stale != null ? stale : denial;
+    }
+
     /** Returns null if the caller may see the model and {@code version} is empty or one of its approved digests. */
-    static @Nullable Failure checkModel(
-            FrontendState state, @Nullable CharSequence authorization, String name, String version) {
-        Failure failure = state.clientKeys.checkAccess(authorization, name);
+    static @Nullable Failure checkModel(FrontendState state, @Nullable String clientKey, String name, String version) {
+        PolicySnapshot policy = state.backend.getPolicy();
+        Failure failure = state.checkLease(policy, name);
+        if (failure == null) {
+            failure = state.routingLoop.clientKeys.checkAccess(policy, clientKey, name);
+        }
         if (failure != null) {
             return failure;
         }
-        if (state.backend.getPolicy().getRevision() == 0) {
-            return state.createFailure(Reason.POLICY_STALE, name, "this gateway has not received a policy yet");
-        }
-        if (state.backend.getPolicy().findModel(name) == null) {
+        if (policy.findModel(name) == null) {
             return Failure.createInvalid(Reason.UNKNOWN_MODEL, "the pool has no model '" + name + "'");
         }
-        return version.isEmpty() || state.backend.getPolicy().findApproval(name, toDigest(version)) != null
+        return version.isEmpty() || policy.findApproval(name, toDigest(version)) != null
                 ? null
                 : Failure.createInvalid(
                         Reason.UNKNOWN_MODEL, "model '" + name + "' has no approved version '" + version + "'");
@@ -72,5 +84,30 @@ final class Metadata {
                 .setDatatype(tensor.getDatatype())
                 .addAllShape(tensor.getShapeList())
                 .build();
+    }
+
+    /** Returns Triton's form of {@code model}. The pool does not batch, so the dimensions are the whole shapes. */
+    static ModelConfig createConfig(ModelMetadataResponse model) {
+        ModelConfig.Builder config =
+                ModelConfig.newBuilder().setName(model.getName()).setPlatform(model.getPlatform());
+        for (ModelMetadataResponse.TensorMetadata input : model.getInputsList()) {
+            config.addInputBuilder()
+                    .setName(input.getName())
+                    .setDataType(toConfigType(input.getDatatype()))
+                    .addAllDims(input.getShapeList());
+        }
+        for (ModelMetadataResponse.TensorMetadata output : model.getOutputsList()) {
+            config.addOutputBuilder()
+                    .setName(output.getName())
+                    .setDataType(toConfigType(output.getDatatype()))
+                    .addAllDims(output.getShapeList());
+        }
+        return config.build();
+    }
+
+    private static DataType toConfigType(String datatype) {
+        var value =
+                DataType.getDescriptor().findValueByName(datatype.equals("BYTES") ? "TYPE_STRING" : "TYPE_" + datatype);
+        return value == null ? DataType.TYPE_INVALID : DataType.valueOf(value);
     }
 }

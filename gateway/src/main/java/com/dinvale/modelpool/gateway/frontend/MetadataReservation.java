@@ -26,7 +26,7 @@ final class MetadataReservation {
         if (heldBytes > UNRESERVED_BYTES) {
             release();
             if (heldBytes > BufferBudget.MAX_SMALL_CALL_BYTES
-                    || !state.budget.tryReserve(state.metadataUsage, connection.usage, heldBytes)) {
+                    || !state.budget.tryReserve(state.metadataUsage, connection.usage, heldBytes, false)) {
                 return state.createFailure(
                         Reason.NO_CAPACITY, "", "this gateway's buffer limit for metadata calls is reached");
             }
@@ -36,7 +36,9 @@ final class MetadataReservation {
     }
 
     void release() {
-        state.budget.release(state.metadataUsage, connection.usage, reservedBytes);
-        reservedBytes = 0;
+        if (reservedBytes > 0) {
+            state.budget.release(state.metadataUsage, connection.usage, reservedBytes);
+            reservedBytes = 0;
+        }
     }
 }

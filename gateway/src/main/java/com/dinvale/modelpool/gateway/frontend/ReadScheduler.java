@@ -4,6 +4,7 @@ import com.dinvale.modelpool.transport.NodeLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Keeps loop iterations short under a flood. Connections whose reads bring refusals or large bodies share a time budget
@@ -19,6 +20,7 @@ final class ReadScheduler {
     private static final int MAX_RESUME_COUNT = 32;
 
     private final NodeLoop loop;
+    private final LongAdder throttleCount;
     private final Queue<ClientConnection> throttledFloods = new ArrayDeque<>();
     private final Queue<ClientConnection> throttledUploads = new ArrayDeque<>();
     private final Runnable endTask = this::endIteration;
@@ -27,9 +29,9 @@ final class ReadScheduler {
     private long firstReadNanos;
     private int resumeCount = 1;
     private boolean overBudget;
-    private long throttleCount;
 
-    ReadScheduler(NodeLoop loop) {
+    ReadScheduler(NodeLoop loop, LongAdder throttleCount) {
+        this.throttleCount = throttleCount;
         this.loop = loop;
     }
 
@@ -50,7 +52,7 @@ final class ReadScheduler {
             connection.turnReadCount = 0;
             connection.setThrottled(true);
             throttled.add(connection);
-            throttleCount++;
+            throttleCount.increment();
         }
     }
 
@@ -71,9 +73,5 @@ final class ReadScheduler {
         for (int count = 0; count < resumeCount && !throttled.isEmpty(); count++) {
             throttled.remove().setThrottled(false);
         }
-    }
-
-    long getThrottleCount() {
-        return throttleCount;
     }
 }

@@ -3,18 +3,23 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
-import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
+import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Collects the body of one request as it arrives, and decompresses it. */
 final class RequestBody {
     static final int UNKNOWN_LENGTH = -1;
+
+    /** The model of a gRPC body is looked for in this many bytes; otherwise it is known at the last byte. */
+    static final int PEEK_BYTES = 512;
+
     private static final Logger LOG = LoggerFactory.getLogger(RequestBody.class);
     private static final int CHUNK_BYTES = 64 << 10;
     /** Bounds what a client can reserve by announcing a body that it does not send. */
@@ -24,8 +29,8 @@ final class RequestBody {
 
     private final ByteBufAllocator allocator;
     private Compression compression = Compression.IDENTITY;
-    private boolean lengthKnown;
-    private int maxBytes;
+    private long announcedBytes;
+    private int receivedBytes;
     private long progressNanos;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
 
@@ -34,19 +39,26 @@ final class RequestBody {
         progressNanos = arrivalNanos;
     }
 
-    /** {@code bodyBytes} is within the limit, or {@link #UNKNOWN_LENGTH}. */
-    void setFormat(int bodyBytes, Compression compression) {
+    /** {@code bodyBytes} may be {@link #UNKNOWN_LENGTH}. */
+    void setFormat(long bodyBytes, Compression compression) {
         this.compression = compression;
-        lengthKnown = bodyBytes != UNKNOWN_LENGTH;
-        maxBytes = lengthKnown ? bodyBytes : Limits.MAX_REQUEST_BYTES;
+        announcedBytes = bodyBytes;
     }
 
-    int getMaxBytes() {
-        return maxBytes;
+    long getAnnouncedBytes() {
+        return announcedBytes;
+    }
+
+    boolean isAnnouncedSmall() {
+        return announcedBytes != UNKNOWN_LENGTH && announcedBytes <= Limits.INLINE_BYTES;
+    }
+
+    private int getMaxBytes() {
+        return announcedBytes == UNKNOWN_LENGTH ? Limits.MAX_REQUEST_BYTES : (int) announcedBytes;
     }
 
     int getReceivedBytes() {
-        return buffer.writerIndex();
+        return receivedBytes;
     }
 
     /** Returns when the body last grew by {@link #PROGRESS_BYTES}. */
@@ -54,8 +66,10 @@ final class RequestBody {
         return progressNanos;
     }
 
-    /** Copies {@code data}, which must fit {@link #getMaxBytes}. Returns whether that allocated memory. */
+    /** Copies {@code data}, which must fit the announced length and the limit on requests. Returns whether that allocated memory. */
     boolean appendData(ByteBuf data, Scheduler clock) {
+        int maxBytes = getMaxBytes();
+        receivedBytes += data.readableBytes();
         int oldCapacity = buffer.capacity();
         if (oldCapacity == 0) {
             buffer = maxBytes <= Limits.INLINE_BYTES ? allocator.directBuffer(maxBytes) : createLargeBuffer();
@@ -72,23 +86,24 @@ final class RequestBody {
 
     /** Reserving ahead lets some of many concurrent uploads finish, where all would otherwise run out halfway. */
     long getBytesToReserve() {
-        return lengthKnown && getReceivedBytes() > CHUNK_BYTES
-                ? Math.min(maxBytes, (long) RESERVE_AHEAD_FACTOR * buffer.capacity())
+        return announcedBytes != UNKNOWN_LENGTH && receivedBytes > CHUNK_BYTES
+                ? Math.min(announcedBytes, (long) RESERVE_AHEAD_FACTOR * buffer.capacity())
                 : buffer.capacity();
     }
 
-    /** Attributes a gRPC body to a model before it is complete. */
-    String peekModelName() {
+    /** Lets {@code codec} find the model in the first bytes. */
+    void peekHead(RequestCodec codec) {
         if (!isCompressed()) {
-            return GrpcCodec.peekModelName(buffer);
+            codec.peekHead(buffer);
+            return;
         }
-        ByteBuf prefix = Unpooled.buffer(256);
+        ByteBuf prefix = Unpooled.buffer(PEEK_BYTES);
         try {
             compression.inflate(buffer, prefix, prefix.capacity());
         } catch (InvalidInputException e) {
             LOG.trace("the first part of a compressed body is incomplete or invalid", e);
         }
-        return GrpcCodec.peekModelName(prefix);
+        codec.peekHead(prefix);
     }
 
     /** Returns the received bytes, which the caller must release. */
@@ -103,22 +118,29 @@ final class RequestBody {
         return compression != Compression.IDENTITY;
     }
 
-    /**
-     * Returns the decompressed {@code body}, or {@code body} itself if that exceeds {@code maxInflatedBytes} but may be in
-     * the limit. Runs on any thread.
-     */
+    /** Returns the decompressed {@code body} if that is small, and otherwise {@code body} itself. */
+    ByteBuf tryInflateSmall(ByteBuf body) {
+        ByteBuf inflated = tryInflate(body, Limits.INLINE_BYTES);
+        return inflated != null ? inflated : body.retain();
+    }
+
+    /** Returns the decompressed {@code body}. Runs on any thread. */
     ByteBuf inflate(ByteBuf body, int maxInflatedBytes) {
+        ByteBuf inflated = tryInflate(body, maxInflatedBytes);
+        if (inflated == null) {
+            throw new TooLargeException("the decompressed body exceeds the limit of " + maxInflatedBytes + " bytes");
+        }
+        return inflated;
+    }
+
+    private @Nullable ByteBuf tryInflate(ByteBuf body, int maxInflatedBytes) {
         ByteBuf inflated = maxInflatedBytes <= Limits.INLINE_BYTES ? allocator.directBuffer() : createLargeBuffer();
         try {
             if (compression.inflate(body, inflated, maxInflatedBytes)) {
                 compression = Compression.IDENTITY;
                 return inflated.retain();
             }
-            if (maxInflatedBytes == Limits.MAX_REQUEST_BYTES) {
-                throw new TooLargeException(
-                        "the decompressed body exceeds the limit of " + maxInflatedBytes + " bytes");
-            }
-            return body.retain();
+            return null;
         } finally {
             inflated.release();
         }

@@ -2,14 +2,14 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
+import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,34 +17,44 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The REST routes of one connection, independent of its HTTP version. Confined to the event loop. */
+/** The REST routes of one connection, independent of its HTTP version. */
 final class RestApi {
     static final String JSON_LENGTH_HEADER = "Inference-Header-Content-Length";
     static final AsciiString JSON_LENGTH_NAME =
             AsciiString.of(JSON_LENGTH_HEADER).toLowerCase();
     private static final Logger LOG = LoggerFactory.getLogger(RestApi.class);
 
+    /** What precedes the path in the absolute form of a request target, which clients send to proxies. */
+    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?]*");
+
+    private final ClientConnection client;
     private final FrontendState state;
     private final HttpHandler endpoints;
-    private final Channel channel;
     private String lastUri = "";
     private @Nullable ModelPath lastModelPath;
 
     /** {@code endpoints} gets the requests that are not for a model or for server metadata, without their headers. */
-    RestApi(FrontendState state, HttpHandler endpoints, Channel channel) {
-        this.state = state;
+    RestApi(ClientConnection client, HttpHandler endpoints) {
+        this.client = client;
         this.endpoints = endpoints;
-        this.channel = channel;
+        state = client.state;
+    }
+
+    private static String toOriginForm(String uri) {
+        return uri.startsWith("/") ? uri : SCHEME_AND_AUTHORITY.matcher(uri).replaceFirst("");
     }
 
     private @Nullable ModelPath findModelPath(String uri) {
         if (!uri.equals(lastUri)) {
-            lastModelPath = ModelPath.parseUri(uri);
+            lastModelPath = ModelPath.parseUri(toOriginForm(uri));
             lastUri = uri;
         }
         return lastModelPath;
@@ -58,13 +68,18 @@ final class RestApi {
             return null;
         }
         if (!method.equals(HttpMethod.POST)) {
-            throw new InvalidInputException("inference takes POST, not " + method);
+            throw HttpStatusException.createMethodNotAllowed("POST", "inference takes POST, not " + method);
         }
         int jsonBytes = jsonLength == null ? JsonCodec.WHOLE_BODY : parseJsonLength(jsonLength);
-        ModelSignature signature = jsonBytes == 0
-                ? state.backend.findSignature(modelPath.modelName(), Metadata.toDigest(modelPath.version()))
-                : null;
-        return new JsonCodec(modelPath.modelName(), modelPath.version(), jsonBytes, signature);
+        return new JsonCodec(modelPath.modelName(), modelPath.version(), jsonBytes);
+    }
+
+    static Compression parseContentEncoding(@Nullable CharSequence name) {
+        Compression compression = Compression.findByName(name);
+        if (compression == null) {
+            throw HttpStatusException.createUnsupportedEncoding(name);
+        }
+        return compression;
     }
 
     private static int parseJsonLength(CharSequence text) {
@@ -76,45 +91,61 @@ final class RestApi {
         }
     }
 
-    /** Answers a request for metadata, health or metrics. {@code writer} gets the reply during this call or later. */
-    void answerRequest(
-            HttpMethod method, String uri, @Nullable CharSequence authorization, Consumer<RestReply> writer) {
+    /** Counts a malformed request, and returns its reply. */
+    RestReply encodeInvalidRequest(InvalidInputException cause) {
+        Failure failure = state.recordInvalidRequest(cause);
+        return cause instanceof HttpStatusException specific
+                ? RestReplies.encodeFailure(failure, specific.status, specific.headers)
+                : client.getLoop().restReplies.encodeFailure(failure);
+    }
+
+    /** Answers a request for metadata, health or metrics. {@code writer} gets the reply later. */
+    void answerRequest(HttpMethod method, String uri, @Nullable String clientKey, Consumer<RestReply> writer) {
         ModelPath modelPath = findModelPath(uri);
-        QueryStringDecoder decodedUri = new QueryStringDecoder(uri);
+        QueryStringDecoder decodedUri = new QueryStringDecoder(toOriginForm(uri));
         String path = decodedUri.rawPath();
         if (modelPath == null && !path.equals("/v2") && !path.equals("/v2/")) {
             callEndpoints(method, decodedUri, writer);
-            return;
-        }
-        if (!method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD)) {
-            throw new InvalidInputException(
-                    path + " takes GET, not " + method + "; inference is at /v2/models/NAME/infer");
-        }
-        Failure failure = modelPath == null
-                ? state.clientKeys.checkAccess(authorization, null)
-                : Metadata.checkModel(state, authorization, modelPath.modelName(), modelPath.version());
-        if (failure != null) {
-            writer.accept(state.restReplies.encodeFailure(failure));
-        } else if (modelPath == null) {
-            writer.accept(RestReplies.encodeServerMetadata());
-        } else if (modelPath.action().isEmpty()) {
-            writer.accept(RestReplies.encodeModelMetadata(
-                    Metadata.describeModel(state, modelPath.modelName(), modelPath.version())));
+        } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+            client.queryBackend(() -> answerMetadata(modelPath, clientKey), writer);
         } else {
-            writer.accept(RestReplies.encodeModelReadiness(
-                    modelPath.modelName(),
-                    state.backend.isModelReady(modelPath.modelName(), Metadata.toDigest(modelPath.version()))));
+            throw HttpStatusException.createMethodNotAllowed(
+                    "GET, HEAD", path + " takes GET, not " + method + "; inference is at /v2/models/NAME/infer");
         }
     }
 
+    /** Called on the routing loop. */
+    private RestReply answerMetadata(@Nullable ModelPath modelPath, @Nullable String clientKey) {
+        Failure failure = modelPath == null
+                ? Metadata.checkServer(state, clientKey)
+                : Metadata.checkModel(state, clientKey, modelPath.modelName(), modelPath.version());
+        if (failure != null) {
+            return state.routingLoop.restReplies.encodeFailure(failure);
+        }
+        if (modelPath == null) {
+            return RestReplies.encodeServerMetadata();
+        }
+        String name = modelPath.modelName();
+        if (modelPath.action().equals("ready")) {
+            return RestReplies.encodeModelReadiness(
+                    Objects.requireNonNull(state.backend.getPolicy().findModel(name)),
+                    state.backend.isModelReady(name, Metadata.toDigest(modelPath.version())));
+        }
+        ModelMetadataResponse model = Metadata.describeModel(state, name, modelPath.version());
+        return modelPath.action().isEmpty()
+                ? RestReplies.encodeModelMetadata(model)
+                : RestReplies.encodeModelConfig(Metadata.createConfig(model));
+    }
+
     private void callEndpoints(HttpMethod method, QueryStringDecoder uri, Consumer<RestReply> writer) {
-        endpoints
-                .handleCall(new HttpCall(
-                        method,
-                        uri,
-                        EmptyHttpHeaders.INSTANCE,
-                        ByteBuffer.allocate(0),
-                        TlsCredentials.findPeerRole(channel)))
+        HttpCall call = new HttpCall(
+                method,
+                uri,
+                EmptyHttpHeaders.INSTANCE,
+                ByteBuffer.allocate(0),
+                TlsCredentials.findPeerRole(client.channel));
+        CompletableFuture.completedFuture(call)
+                .thenComposeAsync(endpoints::handleCall, state.routingLoop.loop)
                 .exceptionally(cause -> {
                     LOG.error("HTTP handler failed", cause);
                     return HttpReply.createError(500, "internal error: " + cause.getMessage());
@@ -129,6 +160,6 @@ final class RestApi {
                                     ByteBufUtil.getBytes(response.content())));
                             response.release();
                         },
-                        state.loop);
+                        client);
     }
 }

@@ -14,6 +14,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -29,10 +32,13 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +47,14 @@ import org.slf4j.LoggerFactory;
  * One HTTP/1.1 connection of the REST port. It handles one request at a time: pipelined bytes stay undecoded, and stop
  * further reads, until the previous reply has been written.
  */
-final class RestConnection extends HttpRequestDecoder {
+final class RestConnection extends HttpRequestDecoder implements ClientConnection.Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(RestConnection.class);
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+    /** Every reply starts with these bytes. */
+    private static final byte[] REPLY_PREFIX = "HTTP".getBytes(US_ASCII);
+
+    private static final long RESET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int TCP_STATE_CLOSE = 7;
     /** Room for the longest head of a result. */
     private static final int RESULT_HEAD_BYTES = 192;
     /** A large reply is written, and encrypted, in parts of this size, one per loop iteration. */
@@ -63,10 +74,14 @@ final class RestConnection extends HttpRequestDecoder {
     private boolean keepAlive;
     private boolean http10;
     private boolean headOnly;
+    private boolean continueAwaited;
+    private boolean inputClosed;
+    private boolean prefixSent;
+    private boolean metadataPending;
     private boolean active;
     private long lastActiveNanos;
 
-    RestConnection(FrontendState state, HttpHandler endpoints, Channel channel) {
+    RestConnection(ClientListener.Accepted accepted, HttpHandler endpoints) {
         HeaderCountLimit limit = new HeaderCountLimit();
         HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
         super(new HttpDecoderConfig()
@@ -75,10 +90,11 @@ final class RestConnection extends HttpRequestDecoder {
                 .setHeadersFactory(headers)
                 .setTrailersFactory(headers));
         headerLimit = limit;
-        this.state = state;
-        api = new RestApi(state, endpoints, channel);
-        client = new ClientConnection(state, channel, this::checkTimeouts, () -> {});
-        lastActiveNanos = state.loop.getNanos();
+        client = new ClientConnection(accepted, this, false);
+        state = client.state;
+        api = new RestApi(client, endpoints);
+        lastActiveNanos = client.getNanos();
+        client.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     }
 
     @Override
@@ -112,6 +128,42 @@ final class RestConnection extends HttpRequestDecoder {
     public void channelReadComplete(ChannelHandlerContext context) {
         discardSomeReadBytes();
         client.finishRead();
+    }
+
+    /** The inherited method would discard pipelined requests when the input ends. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputClosed = true;
+            continueAfterInput();
+        }
+    }
+
+    /**
+     * A client that has closed its socket and one that only sends no more look the same, until something is written: the
+     * first answers with a reset, which cancels its call. So the first bytes of the reply are written ahead.
+     */
+    private void continueAfterInput() {
+        if (receiving || !replyPending) {
+            client.channel.close();
+        } else if (!replyStarted && !prefixSent) {
+            prefixSent = true;
+            client.channel
+                    .writeAndFlush(Unpooled.wrappedBuffer(REPLY_PREFIX))
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            pollForReset();
+        }
+    }
+
+    private void pollForReset() {
+        if (!prefixSent || !client.channel.isOpen()) {
+            return;
+        }
+        if (((EpollSocketChannel) client.channel).tcpInfo().state() == TCP_STATE_CLOSE) {
+            client.channel.close();
+        } else {
+            client.getLoop().loop.schedule(RESET_POLL_NANOS, () -> client.execute(this::pollForReset));
+        }
     }
 
     private void readPart(HttpObject part) {
@@ -149,7 +201,7 @@ final class RestConnection extends HttpRequestDecoder {
     private void refuseMalformed(Throwable cause) {
         keepAlive = false;
         receiving = false;
-        state.invalidRequestCount++;
+        state.invalidRequestCount.increment();
         Failure failure = Failure.createInvalid(
                 cause instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.BAD_REQUEST,
                 "malformed HTTP request: " + cause.getMessage());
@@ -157,48 +209,40 @@ final class RestConnection extends HttpRequestDecoder {
             client.channel.close();
         } else if (call != null) {
             call.refuse(failure);
-        } else if (!replyStarted) {
-            writeFailure(failure);
+        } else if (!replyStarted && !metadataPending) {
+            int status = cause instanceof TooLongHttpHeaderException
+                    ? 431
+                    : cause instanceof TooLongHttpLineException ? 414 : 400;
+            writeReply(RestReplies.encodeFailure(failure, status, List.of()));
         }
     }
 
     private void startRequest(HttpRequest request) {
-        boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
-        // A client that is refused instead of getting 100 Continue may or may not send its body.
-        boolean requestedKeepAlive = keepAlive;
-        keepAlive &= !awaitsContinue;
+        continueAwaited = HttpUtil.is100ContinueExpected(request);
         try {
             startCall(request);
         } catch (InvalidInputException e) {
-            writeFailure(state.recordInvalidRequest(e));
-        }
-        if (awaitsContinue && !replyStarted) {
-            keepAlive = requestedKeepAlive;
-            client.channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+            writeReply(api.encodeInvalidRequest(e));
         }
     }
 
     private void startCall(HttpRequest request) {
         HttpHeaders headers = request.headers();
-        CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
+        RequestHeaders parsed = RequestHeaders.parseHttp1(headers);
         JsonCodec codec = api.createCodec(request.method(), request.uri(), headers.get(RestApi.JSON_LENGTH_NAME));
         if (codec == null) {
-            replyStarted = true;
-            api.answerRequest(request.method(), request.uri(), authorization, this::writeReply);
+            api.answerRequest(request.method(), request.uri(), parsed.clientKey(), this::writeReply);
+            metadataPending = true;
             return;
         }
-        Compression compression = Compression.parseName(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-        RestCall started = new RestCall(codec, authorization);
+        Compression compression = RestApi.parseContentEncoding(headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        RestCall started = new RestCall(codec, parsed);
         call = started;
         started.startBody(
                 HttpUtil.isTransferEncodingChunked(request)
                         ? RequestBody.UNKNOWN_LENGTH
                         : HttpUtil.getContentLength(request, 0L),
                 compression);
-    }
-
-    private void writeFailure(Failure failure) {
-        writeReply(state.restReplies.encodeFailure(failure));
     }
 
     private void writeReply(RestReply reply) {
@@ -208,48 +252,88 @@ final class RestConnection extends HttpRequestDecoder {
     }
 
     private byte[] encodeLastHeaders(String firstHeader, int bodyBytes) {
-        keepAlive &= !state.draining;
+        // A client that is refused instead of getting 100 Continue may or may not send its body.
+        keepAlive &= !client.isRetired() && !(continueAwaited && receiving);
         String connectionHeader = !keepAlive ? "Connection: close\r\n" : http10 ? "Connection: keep-alive\r\n" : "";
         return (firstHeader + connectionHeader + "Content-Length: " + bodyBytes + "\r\n\r\n").getBytes(US_ASCII);
     }
 
     private void sendReply(ByteBuf output) {
         replyStarted = true;
-        if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
+        metadataPending = false;
+        if (prefixSent) {
+            prefixSent = false;
+            output.skipBytes(REPLY_PREFIX.length);
+        }
+        if (inputClosed) {
+            // Netty 4.2.21 can wait for room in such a socket only if it writes directly after a new registration.
+            Channel channel = client.channel;
+            channel.deregister()
+                    .addListener(deregistered -> channel.eventLoop()
+                            .register(channel)
+                            .addListener(
+                                    registered -> channel.writeAndFlush(output).addListener(replyListener)));
+        } else if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
             client.channel.writeAndFlush(output).addListener(replyListener);
         } else {
             client.channel
                     .writeAndFlush(output.readRetainedSlice(WRITE_BYTES))
-                    .addListener(written -> state.loop.schedule(0, () -> sendReply(output)));
+                    .addListener(written -> client.getLoop().loop.schedule(0, () -> sendReply(output)));
         }
     }
 
     /** If the body is still arriving, it is discarded first, so that the client can read an early refusal. */
     private void finishReply(ChannelFuture written) {
-        closeCall();
+        closeCalls();
         replyPending = false;
         if (!written.isSuccess() || (!keepAlive && !receiving)) {
             client.channel.close();
         } else if (!keepAlive) {
             ((DuplexChannel) client.channel).shutdownOutput();
-        } else if (!decoding && actualReadableBytes() > 0) {
-            state.loop.execute(() -> {
-                client.setBlocked(false);
-                client.channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
-            });
+        } else if (actualReadableBytes() > 0 || inputClosed) {
+            if (!decoding) {
+                client.execute(this::readPipelinedRequest);
+            }
+        } else if (!decoding) {
+            client.moveIfNeeded();
         }
     }
 
-    private void closeCall() {
+    private void readPipelinedRequest() {
+        client.setBlocked(false);
+        client.channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+        if (inputClosed) {
+            continueAfterInput();
+        }
+    }
+
+    @Override
+    public void closeCalls() {
         if (call != null) {
             call.close();
             call = null;
         }
     }
 
+    /** The next reply has {@code Connection: close}. */
+    @Override
+    public void retireConnection() {}
+
+    @Override
+    public void failCalls() {
+        if (call != null) {
+            call.failForShutdown();
+        }
+    }
+
+    @Override
+    public boolean hasPendingWrites() {
+        return replyStarted && replyPending;
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
-        closeCall();
+        closeCalls();
         super.channelInactive(context);
     }
 
@@ -263,13 +347,14 @@ final class RestConnection extends HttpRequestDecoder {
         context.close();
     }
 
-    private void checkTimeouts(long nowNanos) {
+    @Override
+    public void checkTimeouts(long nowNanos) {
         if (call != null) {
             call.checkTimeout(nowNanos);
         }
         long timeoutNanos = state.getIdleTimeoutNanos(false);
         if (receiving || replyPending || actualReadableBytes() > 0) {
-            timeoutNanos = Math.min(timeoutNanos, state.getTransferTimeoutNanos(false));
+            timeoutNanos = Math.min(timeoutNanos, state.tuning.transferTimeoutNanos());
         }
         if (active || call != null) {
             active = false;
@@ -282,9 +367,17 @@ final class RestConnection extends HttpRequestDecoder {
     private final class RestCall extends FrontendCall {
         private final JsonCodec codec;
 
-        RestCall(JsonCodec codec, @Nullable CharSequence authorization) {
-            super(client, codec, authorization, Long.MAX_VALUE);
+        RestCall(JsonCodec codec, RequestHeaders headers) {
+            super(client, codec, headers);
             this.codec = codec;
+        }
+
+        @Override
+        void allowBody(boolean critical) {
+            if (continueAwaited) {
+                continueAwaited = false;
+                client.channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+            }
         }
 
         @Override
@@ -307,7 +400,7 @@ final class RestConnection extends HttpRequestDecoder {
 
         @Override
         void writeFailure(Failure failure) {
-            RestConnection.this.writeFailure(failure);
+            writeReply(client.getLoop().restReplies.encodeFailure(failure));
         }
 
         @Override

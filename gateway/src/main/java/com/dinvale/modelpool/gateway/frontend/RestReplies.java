@@ -3,7 +3,11 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.inference.ModelConfig;
+import com.dinvale.modelpool.api.proto.inference.ModelInput;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
+import com.dinvale.modelpool.api.proto.inference.ModelOutput;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.http.HttpReply;
 import io.netty.buffer.ByteBuf;
@@ -12,11 +16,13 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
-/** Encodes REST responses other than results. Confined to the event loop. */
+/** Encodes REST responses other than results. Confined to one event loop. */
 final class RestReplies {
     private record EncodedFailure(Failure failure, RestReply reply) {}
 
@@ -30,29 +36,32 @@ final class RestReplies {
                 || !last.failure().message().equals(failure.message())
                 || !last.failure().fallback().equals(failure.fallback())
                 || getRetrySeconds(last.failure()) != getRetrySeconds(failure)) {
-            List<String> headers = new ArrayList<>(List.of(
-                    Outcome.OUTCOME_HEADER,
-                    reason.getOutcome().getHeaderValue(),
-                    Outcome.REASON_HEADER,
-                    reason.name()));
-            if (!failure.fallback().isEmpty()) {
-                headers.addAll(List.of(Outcome.FALLBACK_HEADER, GrpcHeaders.encodeText(failure.fallback())));
-            }
-            if (reason.getOutcome() == Outcome.OVERLOAD) {
-                headers.addAll(List.of("Retry-After", Integer.toString(getRetrySeconds(failure))));
-            }
-            if (reason == Reason.UNAUTHENTICATED) {
-                headers.addAll(List.of("WWW-Authenticate", "Bearer"));
-            }
-            last = new EncodedFailure(
-                    failure,
-                    createReply(
-                            reason.getHttpStatus(),
-                            headers,
-                            json -> json.writeStringProperty("error", failure.message())));
+            last = new EncodedFailure(failure, encodeFailure(failure, reason.getHttpStatus(), List.of()));
             lastFailures.put(reason, last);
         }
         return last.reply();
+    }
+
+    /** In {@code moreHeaders}, names and values alternate. */
+    static RestReply encodeFailure(Failure failure, int status, List<String> moreHeaders) {
+        Reason reason = failure.reason();
+        List<String> headers = new ArrayList<>(List.of(
+                Outcome.OUTCOME_HEADER, reason.getOutcome().getHeaderValue(), Outcome.REASON_HEADER, reason.name()));
+        headers.addAll(moreHeaders);
+        addFallback(headers, failure.fallback());
+        if (reason.getOutcome() == Outcome.OVERLOAD) {
+            headers.addAll(List.of("Retry-After", Integer.toString(getRetrySeconds(failure))));
+        }
+        if (reason == Reason.UNAUTHENTICATED) {
+            headers.addAll(List.of("WWW-Authenticate", "Bearer"));
+        }
+        return createReply(status, headers, json -> json.writeStringProperty("error", failure.message()));
+    }
+
+    private static void addFallback(List<String> headers, String fallback) {
+        if (!fallback.isEmpty()) {
+            headers.addAll(List.of(Outcome.FALLBACK_HEADER, GrpcHeaders.encodeText(fallback)));
+        }
     }
 
     private static int getRetrySeconds(Failure failure) {
@@ -76,11 +85,46 @@ final class RestReplies {
         });
     }
 
-    static RestReply encodeModelReadiness(String name, boolean ready) {
+    /** The headers tell a client when to hedge, and what to answer if no gateway does. */
+    static RestReply encodeModelReadiness(ModelPolicy model, boolean ready) {
+        List<String> headers = new ArrayList<>(List.of(
+                "modelpool-priority",
+                model.getPriority().name().toLowerCase(Locale.ROOT),
+                "modelpool-deadline-us",
+                Long.toString(TimeUnit.NANOSECONDS.toMicros(model.getDeadlineNanos()))));
+        addFallback(headers, model.getFallback());
         return createReply(
                 ready ? 200 : 503,
-                List.of(),
-                json -> json.writeStringProperty("name", name).writeBooleanProperty("ready", ready));
+                headers,
+                json -> json.writeStringProperty("name", model.getName()).writeBooleanProperty("ready", ready));
+    }
+
+    static RestReply encodeModelConfig(ModelConfig config) {
+        return createReply(200, List.of(), json -> {
+            json.writeStringProperty("name", config.getName())
+                    .writeStringProperty("platform", config.getPlatform())
+                    .writeNumberProperty("max_batch_size", config.getMaxBatchSize());
+            json.writeArrayPropertyStart("input");
+            for (ModelInput input : config.getInputList()) {
+                writeConfigTensor(json, input.getName(), input.getDataType().name(), input.getDimsList());
+            }
+            json.writeEndArray().writeArrayPropertyStart("output");
+            for (ModelOutput output : config.getOutputList()) {
+                writeConfigTensor(json, output.getName(), output.getDataType().name(), output.getDimsList());
+            }
+            json.writeEndArray();
+        });
+    }
+
+    private static void writeConfigTensor(JsonGenerator json, String name, String dataType, List<Long> dimensions) {
+        json.writeStartObject().writeStringProperty("name", name).writeStringProperty("data_type", dataType);
+        writeSizes(json, "dims", dimensions).writeEndObject();
+    }
+
+    private static JsonGenerator writeSizes(JsonGenerator json, String key, List<Long> sizes) {
+        json.writeArrayPropertyStart(key);
+        sizes.forEach(size -> json.writeNumber(size.longValue()));
+        return json.writeEndArray();
     }
 
     static RestReply encodeModelMetadata(ModelMetadataResponse model) {
@@ -103,9 +147,7 @@ final class RestReplies {
             json.writeStartObject()
                     .writeStringProperty("name", tensor.getName())
                     .writeStringProperty("datatype", tensor.getDatatype());
-            json.writeArrayPropertyStart("shape");
-            tensor.getShapeList().forEach(size -> json.writeNumber(size.longValue()));
-            json.writeEndArray().writeEndObject();
+            writeSizes(json, "shape", tensor.getShapeList()).writeEndObject();
         }
         json.writeEndArray();
     }

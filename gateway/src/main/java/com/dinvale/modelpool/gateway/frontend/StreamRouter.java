@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the call that the headers of a new HTTP/2 stream ask for: REST below {@code /v2}, and otherwise gRPC. */
 final class StreamRouter {
-    static final String SERVICE_PATH = "/inference.GRPCInferenceService/";
-    private static final AsciiString INFER_PATH = AsciiString.cached(SERVICE_PATH + "ModelInfer");
+    private static final AsciiString INFER_PATH = AsciiString.cached(GrpcMethod.SERVICE_PATH + "ModelInfer");
     private static final AsciiString REST_PREFIX = AsciiString.cached("/v2");
     private static final List<HttpMethod> REST_METHODS = List.of(HttpMethod.POST, HttpMethod.GET, HttpMethod.HEAD);
     /** Bounds the model name that a stream holds before it has a reservation. */
@@ -51,61 +50,79 @@ final class StreamRouter {
                     ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText()));
             return;
         }
-        if (state.openStreamCount > MAX_STREAMS && connection.connection().numActiveStreams() > GUARANTEED_STREAMS) {
-            state.bufferRefusalCount++;
+        if (state.openStreamCount.get() > MAX_STREAMS
+                && connection.connection().numActiveStreams() > GUARANTEED_STREAMS) {
+            state.bufferRefusalCount.increment();
             connection.getClient().recordRefusalRead(true);
-            writeFailure(
-                    stream,
-                    rest,
-                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + MAX_STREAMS + " open streams"));
+            Failure refusal =
+                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + MAX_STREAMS + " open streams");
+            if (rest) {
+                connection.writeRestFailure(stream, refusal);
+            } else {
+                connection.writeGrpcFailure(stream, refusal);
+            }
             return;
         }
         try {
-            CharSequence authorization = state.clientKeys.selectHeader(headers.get(HttpHeaderNames.AUTHORIZATION));
             if (rest) {
-                startRestCall(stream, path, headers, authorization);
+                startRestCall(stream, path, headers);
             } else {
-                startGrpcCall(stream, path, headers, authorization);
+                startGrpcCall(stream, path, headers);
             }
         } catch (InvalidInputException e) {
-            writeFailure(stream, rest, state.recordInvalidRequest(e));
+            if (rest || e instanceof HttpStatusException) {
+                connection.writeRestFailure(stream, restApi.encodeInvalidRequest(e));
+            } else {
+                connection.writeGrpcFailure(stream, state.recordInvalidRequest(e));
+            }
         }
     }
 
-    private void startGrpcCall(
-            Http2Stream stream, AsciiString path, Http2Headers headers, @Nullable CharSequence authorization) {
-        Compression encoding = Compression.parseName(headers.get(GrpcHeaders.ENCODING));
-        if (INFER_PATH.equals(path)) {
-            long timeoutNanos = GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT));
-            connection.setCall(stream, new GrpcCall(connection, stream, authorization, timeoutNanos, encoding));
+    private void startGrpcCall(Http2Stream stream, AsciiString path, Http2Headers headers) {
+        if (!HttpMethod.POST.asciiName().contentEquals(headers.method())) {
+            throw HttpStatusException.createMethodNotAllowed("POST", "gRPC takes POST");
+        }
+        CharSequence encodingName = headers.get(GrpcHeaders.ENCODING);
+        Compression encoding = Compression.findByName(encodingName);
+        if (encoding == null) {
+            writeHeadersOnly(stream, GrpcHeaders.createUnimplemented(Compression.describeUnknownName(encodingName)));
             return;
         }
-        GrpcMetadataCall.Method method = GrpcMetadataCall.Method.findByPath(path.toString());
+        RequestHeaders parsed = RequestHeaders.parseHttp2(headers);
+        if (INFER_PATH.equals(path)) {
+            connection.setCall(stream, new GrpcCall(connection, stream, parsed, encoding));
+            return;
+        }
+        GrpcMethod method = GrpcMethod.findByPath(path.toString());
         if (method == null) {
-            writeHeadersOnly(stream, GrpcHeaders.createUnimplemented(path.toString()));
+            writeHeadersOnly(
+                    stream,
+                    GrpcHeaders.createUnimplemented("method " + path + " is not part of the Open Inference Protocol"));
         } else {
-            connection.setCall(stream, new GrpcMetadataCall(connection, stream, method, authorization, encoding));
+            connection.setCall(stream, new GrpcMetadataCall(connection, stream, method, parsed.clientKey(), encoding));
         }
     }
 
-    private void startRestCall(
-            Http2Stream stream, AsciiString path, Http2Headers headers, @Nullable CharSequence authorization) {
+    private void startRestCall(Http2Stream stream, AsciiString path, Http2Headers headers) {
         if (path.length() > MAX_REST_PATH_LENGTH) {
-            throw new InvalidInputException(
-                    "the path has " + path.length() + " characters; the limit is " + MAX_REST_PATH_LENGTH);
+            throw HttpStatusException.createUriTooLong(path.length(), MAX_REST_PATH_LENGTH);
         }
         HttpMethod method = parseMethod(headers.method());
+        RequestHeaders parsed = RequestHeaders.parseHttp2(headers);
         JsonCodec codec = restApi.createCodec(method, path.toString(), headers.get(RestApi.JSON_LENGTH_NAME));
         if (codec == null) {
             var call = new Http2RestMetadataCall(connection, stream, method.equals(HttpMethod.HEAD));
             connection.setCall(stream, call);
-            restApi.answerRequest(method, path.toString(), authorization, call::writeReply);
+            restApi.answerRequest(method, path.toString(), parsed.clientKey(), call::writeReply);
             return;
         }
-        Compression compression = Compression.parseName(headers.get(HttpHeaderNames.CONTENT_ENCODING));
+        Compression compression = RestApi.parseContentEncoding(headers.get(HttpHeaderNames.CONTENT_ENCODING));
         long bodyBytes = headers.getLong(HttpHeaderNames.CONTENT_LENGTH, RequestBody.UNKNOWN_LENGTH);
-        var call = new Http2RestCall(connection, stream, codec, authorization);
+        var call = new Http2RestCall(connection, stream, codec, parsed);
         connection.setCall(stream, call);
+        if (bodyBytes >= 0) {
+            call.upload.setLength(bodyBytes);
+        }
         call.startBody(bodyBytes < 0 ? RequestBody.UNKNOWN_LENGTH : bodyBytes, compression);
     }
 
@@ -115,15 +132,7 @@ final class StreamRouter {
                 return method;
             }
         }
-        throw new InvalidInputException("the method is not one of " + REST_METHODS);
-    }
-
-    private void writeFailure(Http2Stream stream, boolean rest, Failure failure) {
-        if (rest) {
-            connection.writeRestFailure(stream, failure);
-        } else {
-            connection.writeGrpcFailure(stream, failure);
-        }
+        throw HttpStatusException.createMethodNotAllowed("POST, GET, HEAD", "the method is not one of " + REST_METHODS);
     }
 
     private void writeHeadersOnly(Http2Stream stream, Http2Headers headers) {

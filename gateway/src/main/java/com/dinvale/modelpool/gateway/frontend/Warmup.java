@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.backend.RoutingBackend;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and compiles the request path. A temporary front end, router and set of links, on a loop of their own, serve
+ * Loads and compiles the request path. A temporary front end, router and set of links, on loops of their own, serve
  * loopback traffic that never reaches the pool (journal/gateway-warm-up.md). What is left at the time limit runs slowly
  * while the gateway serves, because live traffic does not compile the refusals that the first overload needs.
  */
@@ -86,13 +87,14 @@ public final class Warmup {
         CompletableFuture<Void> reported = warmup.ready
                 .completeOnTimeout(true, timeLimit.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(onReady);
-        try (NodeLoop loop = new NodeLoop("warm-up")) {
+        try (NodeLoop loop = new NodeLoop("warm-up");
+                IoLoops ioLoops = IoLoops.startLoops(loop, 0, 1)) {
             RoutingBackend<WarmupPool> backend =
                     loop.callAndWait(() -> startBackend(new Transport(loop, Security.LOOPBACK), options));
             try (Frontend frontend = Frontend.start(
-                    new Transport(loop, security),
+                    new Transport(loop, security, ioLoops),
                     backend,
-                    new Frontend.Settings(LOOPBACK, LOOPBACK, true),
+                    new Frontend.Settings(LOOPBACK, LOOPBACK, KeyMode.OPTIONAL, Duration.ZERO),
                     new NodeEndpoints(security, () -> true, registry -> {}))) {
                 warmup.sendTraffic(createSocketFactory(security), frontend);
             } finally {

@@ -122,7 +122,7 @@ final class WarmupClient implements AutoCloseable {
                 .method("POST")
                 .scheme("http")
                 .authority("localhost")
-                .path(StreamRouter.SERVICE_PATH + "ModelInfer")
+                .path(GrpcMethod.SERVICE_PATH + "ModelInfer")
                 .add("content-type", GrpcHeaders.CONTENT_TYPE)
                 .add("te", "trailers");
         if (streamId % 3 != 0) {

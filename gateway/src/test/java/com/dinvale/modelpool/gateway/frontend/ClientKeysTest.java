@@ -8,9 +8,12 @@ import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyRequest;
+import com.dinvale.modelpool.transport.Security;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientKeysTest {
     @AutoClose
-    private final FrontendFixture fixture = new FrontendFixture(true);
+    private final FrontendFixture fixture = new FrontendFixture(KeyMode.REQUIRED, Security.LOOPBACK, Duration.ZERO);
 
     private static ClientKey createKey(String key, String model) {
         return ClientKey.newBuilder()
@@ -108,6 +111,53 @@ class ClientKeysTest {
                             .trailers())
                     .containsEntry("grpc-status", "16");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Bearer one, echo", "Bearer wrong, echo", "Bearer one, hold", "Bearer all, absent"})
+    void gatewayWithoutALeaseJudgesNoKeyAndNoModel(String authorization, String model) throws IOException {
+        fixture.leaseValid = false;
+        assertThat(postWithKey(authorization, model)).isEqualTo(503);
+        String modelPath = "/v2/models/" + model;
+        for (String path : List.of("/v2", modelPath, modelPath + "/ready", modelPath + "/config")) {
+            assertThat(fixture.send(fixture.createRequest(path).header("Authorization", authorization))
+                            .body())
+                    .contains("POLICY_STALE");
+        }
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            for (String method :
+                    List.of("ModelInfer", "ModelMetadata", "ModelReady", "ModelConfig", "ServerMetadata")) {
+                var request = ModelMetadataRequest.newBuilder().setName(model);
+                assertThat(client.callMethod(method, request, "authorization", authorization)
+                                .trailers())
+                        .containsEntry("modelpool-reason", "POLICY_STALE");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "127.0.0.1, false, true, , true",
+        "127.0.0.1, false, true, one, true",
+        "127.0.0.1, false, true, wrong, false",
+        "127.0.0.1, false, false, one, false",
+        "127.0.0.1, true, true, , false",
+        "127.0.0.1, true, false, , true",
+        "0.0.0.0, false, false, , false"
+    })
+    void defaultChecksEveryPresentedKey(String host, boolean tls, boolean poolHasKeys, String key, boolean expected) {
+        if (!poolHasKeys) {
+            fixture.setClientKeys();
+        }
+        ClientKeys keys = new ClientKeys(KeyMode.selectDefault(host, tls));
+        assertThat(keys.checkAccess(fixture.getPolicy(), key, "echo") == null).isEqualTo(expected);
+    }
+
+    @Test
+    void overlongKeyIsWrongRatherThanAbsent() {
+        String key = ClientKeys.parseKey("Bearer " + "x".repeat(1000));
+        assertThat(new ClientKeys(KeyMode.OPTIONAL).checkAccess(fixture.getPolicy(), key, "echo"))
+                .isNotNull();
     }
 
     @Test

@@ -5,23 +5,24 @@ import static com.dinvale.modelpool.gateway.frontend.RestProtocolTest.BODY;
 import static com.dinvale.modelpool.gateway.frontend.RestProtocolTest.formatRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ContainmentTest {
-    private final FrontendFixture fixture = new FrontendFixture(false);
+    private final FrontendFixture fixture = new FrontendFixture();
     private final List<AutoCloseable> clients = new ArrayList<>();
 
     private RawGrpcClient connectGrpc() throws IOException {
@@ -58,9 +59,10 @@ class ContainmentTest {
                     });
         }
         fixture.waitUntil("500 cancellations", () -> fixture.cancelCount.get() == 500);
+        int heldCount = fixture.heldReplies.size();
         grpc.sendInference(createRequest("hold", new byte[1 << 20]));
         Socket rest = sendRest(formatRequest("hold", BODY, ""));
-        fixture.waitUntil("two more calls", () -> fixture.heldReplies.size() == 502);
+        fixture.waitUntil("two more calls", () -> fixture.heldReplies.size() == heldCount + 2);
         grpc.close();
         rest.close();
         fixture.waitUntil("502 cancellations", () -> fixture.cancelCount.get() == 502);
@@ -77,7 +79,7 @@ class ContainmentTest {
                 int expectedCount = ++sentCount;
                 fixture.waitUntil(
                         "held or refused",
-                        () -> fixture.heldReplies.size() + fixture.state.bufferRefusalCount == expectedCount);
+                        () -> fixture.heldReplies.size() + fixture.state.bufferRefusalCount.sum() == expectedCount);
             }
         }
         assertThat(fixture.heldReplies.size()).isBetween(20, 28);
@@ -93,17 +95,18 @@ class ContainmentTest {
     }
 
     @Test
-    void slowSendersAreNotAdmittedAndHoldOnlyWhatTheySent() throws IOException {
+    void slowSendersHoldFewTokensAndOnlyWhatTheySent() throws IOException {
         for (int count = 0; count < 50; count++) {
             sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 60000000\r\n\r\n{");
         }
-        fixture.waitUntil("50 uploads", () -> fixture.state.openCallCount == 50);
-        assertThat(fixture.admissionCount).hasValue(0);
+        fixture.waitUntil("50 uploads", () -> fixture.state.openCallCount.get() == 50);
+        fixture.waitUntil("four early admissions", () -> fixture.admissionCount.get() == 4);
         assertThat(fixture.loop.callAndWait(fixture.state.budget::getReservedBytes))
                 .isLessThan(4 << 20);
         assertThat(fixture.postJson("echo", RestProtocolTest.createBody("x".repeat(8 << 20)))
                         .statusCode())
                 .isEqualTo(200);
+        assertThat(fixture.admissionCount).hasValue(5);
     }
 
     @Test
@@ -114,13 +117,13 @@ class ContainmentTest {
                     .write(new byte[1 << 20]);
         }
         fixture.waitUntil("four stalled uploads", () -> fixture.state.budget.getReservedBytes() >= 4 * (47 << 20));
-        fixture.loop.execute(() -> fixture.state.shortageTimeoutNanos = TimeUnit.SECONDS.toNanos(1));
+        fixture.state.tuning = FrontendTuning.DEFAULT;
         String body = RestProtocolTest.createBody("x".repeat(8 << 20));
         long startNanos = System.nanoTime();
         while (fixture.postJson("echo", body).statusCode() != 200) {
             assertThat(System.nanoTime() - startNanos).isLessThan(FrontendFixture.TIMEOUT.toNanos());
         }
-        assertThat(fixture.loop.callAndWait(() -> fixture.state.slowClientCount))
+        assertThat(fixture.loop.callAndWait(() -> fixture.state.slowClientCount.sum()))
                 .isPositive();
     }
 
@@ -135,7 +138,7 @@ class ContainmentTest {
             client.writeData(streamIds.getLast(), Arrays.copyOf(body, 128 << 10), 16384, false);
         }
         fixture.waitUntil(
-                "an early refusal of all that do not fit", () -> fixture.state.bufferRefusalCount >= 60 - 96 / 4);
+                "an early refusal of all that do not fit", () -> fixture.state.bufferRefusalCount.sum() >= 60 - 96 / 4);
         assertThat(client.readResponse(streamIds.getLast()).trailers())
                 .containsEntry("modelpool-reason", "NO_CAPACITY");
         client.writeData(streamIds.getFirst(), Arrays.copyOfRange(body, 128 << 10, body.length), 16384, true);
@@ -204,8 +207,10 @@ class ContainmentTest {
         int streamId = grpc.sendInference(createRequest("hold", new byte[10]));
         Socket rest = sendRest(formatRequest("hold", BODY, ""));
         fixture.waitUntil("two calls", () -> fixture.heldReplies.size() == 2);
-        CompletableFuture<Void> drained = fixture.frontend.drain();
-        fixture.waitUntil("the drain", () -> fixture.state.draining);
+        CompletableFuture<Void> admissionStopped = new CompletableFuture<>();
+        CompletableFuture<Boolean> drained = CompletableFuture.supplyAsync(
+                () -> fixture.frontend.drain(FrontendFixture.TIMEOUT, () -> admissionStopped.complete(null)));
+        admissionStopped.join();
         assertThat(grpc.callMethod("ModelInfer", createRequest("DRAINING", new byte[10]))
                         .trailers())
                 .containsEntry("grpc-status", "14");
@@ -217,6 +222,25 @@ class ContainmentTest {
         assertThat(new String(rest.getInputStream().readAllBytes(), UTF_8))
                 .startsWith("HTTP/1.1 200")
                 .contains("Connection: close");
-        assertThat(drained).succeedsWithin(FrontendFixture.TIMEOUT);
+        assertThat(drained).succeedsWithin(FrontendFixture.TIMEOUT).isEqualTo(true);
+    }
+
+    @Test
+    void drainTimeoutGivesEveryOpenCallAReply() throws IOException {
+        RawGrpcClient grpc = connectGrpc();
+        int streamId = grpc.sendInference(createRequest("hold", new byte[10]));
+        Socket held = sendRest(formatRequest("hold", BODY, ""));
+        Socket uploading = sendRest("POST /v2/models/echo/infer HTTP/1.1\r\nContent-Length: 100\r\n\r\n{");
+        fixture.waitUntil(
+                "three calls", () -> fixture.heldReplies.size() == 2 && fixture.state.openCallCount.get() == 3);
+
+        assertThat(fixture.frontend.drain(Duration.ZERO, () -> {})).isFalse();
+
+        assertThat(grpc.readResponse(streamId).trailers())
+                .containsEntry("modelpool-reason", "DEADLINE")
+                .containsEntry("modelpool-fallback", "manual-review");
+        assertThat(new String(held.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 504");
+        assertThat(new String(uploading.getInputStream().readAllBytes(), UTF_8)).contains("503", "DRAINING");
+        assertThatThrownBy(() -> sendRest("")).isInstanceOf(java.net.ConnectException.class);
     }
 }

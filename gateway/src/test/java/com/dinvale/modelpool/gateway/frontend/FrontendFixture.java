@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
@@ -19,6 +20,7 @@ import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
@@ -40,7 +42,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A front end before a scripted backend. Model "echo" returns its inputs, "hold" keeps them until released, "expand"
- * returns 4 MiB, and a model named after a {@link Reason} fails with it.
+ * returns 4 MiB, and a model named after a {@link Reason} fails with it. Model "critical" echoes up to
+ * 8 MiB. Each model has four upload permits.
  */
 final class FrontendFixture implements InferenceBackend, AutoCloseable {
     static final String DIGEST = "sha256:" + "ab".repeat(32);
@@ -50,6 +53,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     private static final ByteBuf LARGE_OUTPUTS = createLargeOutputs();
 
     final NodeLoop loop = new NodeLoop("frontend-test");
+    final IoLoops ioLoops = IoLoops.startLoops(loop, 1, 2);
     final AtomicInteger cancelCount = new AtomicInteger();
     final AtomicInteger admissionCount = new AtomicInteger();
     final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
@@ -57,23 +61,29 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     final Frontend frontend;
     volatile long lastTimeoutNanos;
     volatile String lastVersion;
+    volatile boolean leaseValid = true;
+    volatile boolean ready = true;
+    volatile boolean overQuota;
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .build();
 
-    FrontendFixture(boolean keysRequired) {
+    FrontendFixture() {
+        this(KeyMode.OPTIONAL, Security.LOOPBACK, Duration.ZERO);
+    }
+
+    FrontendFixture(KeyMode keyMode, Security security, Duration maxConnectionAge) {
         setClientKeys();
-        state = new FrontendState(loop, this, keysRequired);
-        // On a busy machine, a test's own client can stall for seconds.
-        state.shortageTimeoutNanos = TIMEOUT.toNanos();
         Address anyPort = new Address("127.0.0.1", 0);
+        Frontend.Settings settings = new Frontend.Settings(anyPort, anyPort, keyMode, maxConnectionAge);
+        Transport transport = new Transport(loop, security, ioLoops);
+        state = new FrontendState(transport, this, settings);
+        // On a busy machine, a test's own client can stall for seconds.
+        state.tuning = state.tuning.withShortageTimeout(TIMEOUT);
         frontend = new Frontend(
-                new Transport(loop, Security.LOOPBACK),
-                state,
-                new Frontend.Settings(anyPort, anyPort, false),
-                new NodeEndpoints(Security.LOOPBACK, () -> true, this::bindMeters));
+                transport, state, settings, new NodeEndpoints(Security.LOOPBACK, () -> true, this::bindMeters));
     }
 
     private void bindMeters(io.micrometer.core.instrument.MeterRegistry registry) {
@@ -83,10 +93,14 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     void setClientKeys(ClientKey... keys) {
         Policy.Builder next =
                 Policy.newBuilder().setRevision(policy.getRevision() + 1).addAllClientKeys(List.of(keys));
-        for (String name : List.of("echo", "hold", "expand")) {
+        for (String name : List.of("echo", "hold", "expand", "critical")) {
             next.addModels(ModelPolicy.newBuilder()
                     .setName(name)
                     .setFallback("manual-review")
+                    .setQuotaRate(1)
+                    .setQuotaBurst(16)
+                    .setPriority(name.equals("critical") ? Priority.CRITICAL : Priority.STANDARD)
+                    .setMaxRequestBytes(name.equals("critical") ? 8 << 20 : 0)
                     .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST)));
         }
         policy = new PolicySnapshot(next.build());
@@ -131,7 +145,9 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     void waitUntilIdle() {
         waitUntil(
                 "no call, stream or reserved byte",
-                () -> state.openCallCount == 0 && state.openStreamCount == 0 && state.budget.getReservedBytes() == 0);
+                () -> state.openCallCount.get() == 0
+                        && state.openStreamCount.get() == 0
+                        && state.budget.getReservedBytes() == 0);
     }
 
     @Override
@@ -143,6 +159,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
 
             @Override
             public void submitInputs(ByteBuf inputs) {
+                lastTimeoutNanos = call.getTimeoutNanos();
                 Runnable reply = () -> {
                     if (!ended) {
                         ended = true;
@@ -172,7 +189,10 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 ended = true;
             }
         };
-        if (policy.findModel(call.getModelName()) != null) {
+        if (!leaseValid || overQuota) {
+            Reason reason = overQuota ? Reason.QUOTA_EXCEEDED : Reason.POLICY_STALE;
+            handle.rejectInputs(new Failure(reason, reason.name(), "", 3_600_000));
+        } else if (policy.findModel(call.getModelName()) != null) {
             admissionCount.incrementAndGet();
             call.onAdmitted(handle);
         } else {
@@ -197,8 +217,13 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     }
 
     @Override
+    public boolean hasLease() {
+        return leaseValid;
+    }
+
+    @Override
     public boolean isReady() {
-        return true;
+        return ready;
     }
 
     @Override
@@ -232,5 +257,6 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         http.shutdownNow();
         frontend.close();
         loop.close();
+        ioLoops.close();
     }
 }

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.health.HealthCheckRequest;
+import com.dinvale.modelpool.api.proto.health.HealthCheckResponse;
+import com.dinvale.modelpool.api.proto.health.HealthCheckResponse.ServingStatus;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.InferenceProto;
+import com.dinvale.modelpool.api.proto.inference.ModelConfigResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelMetadataResponse;
@@ -21,6 +25,7 @@ import com.dinvale.modelpool.api.proto.inference.ServerReadyResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.UnknownFieldSet;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GrpcProtocolTest {
     private static final byte[] TEXT = "receipt".getBytes(UTF_8);
 
-    private final FrontendFixture fixture = new FrontendFixture(false);
+    private final FrontendFixture fixture = new FrontendFixture();
     private final RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort());
 
     GrpcProtocolTest() throws IOException {}
@@ -177,10 +182,13 @@ class GrpcProtocolTest {
                         .get("grpc-message"))
                 .contains("grpc-timeout 'soon'");
         assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT), "grpc-encoding", "snappy")
-                        .trailers()
-                        .get("grpc-message"))
-                .contains("'snappy'");
-        assertThat(client.callMethod("ModelConfig", createRequest("echo", TEXT)).trailers())
+                        .trailers())
+                .containsEntry("grpc-status", "12")
+                .containsEntry("grpc-accept-encoding", "gzip,deflate")
+                .hasEntrySatisfying(
+                        "grpc-message", message -> assertThat(message).contains("'snappy'"));
+        assertThat(client.callMethod("ModelStatistics", createRequest("echo", TEXT))
+                        .trailers())
                 .containsEntry("grpc-status", "12");
         assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT), "content-type", "text/plain")
                         .trailers())
@@ -239,6 +247,55 @@ class GrpcProtocolTest {
                         .get("grpc-message"))
                 .startsWith("UNKNOWN_MODEL")
                 .contains("'echo'", "'1.0.0'");
+    }
+
+    @Test
+    void refusesParametersThatWouldChangeTheResult() throws IOException {
+        InferParameter three = InferParameter.newBuilder().setInt64Param(3).build();
+        var classified = createRequest("echo", TEXT);
+        classified.addOutputsBuilder().setName("input").putParameters("classification", three);
+        var shared = createRequest("echo", TEXT);
+        shared.getInputsBuilder(0).putParameters("shared_memory_byte_size", three);
+        for (var request :
+                List.of(classified, shared, createRequest("echo", TEXT).putParameters("sequence_id", three))) {
+            assertThat(client.callMethod("ModelInfer", request).trailers().get("grpc-message"))
+                    .startsWith("BAD_REQUEST")
+                    .contains("is not supported");
+        }
+        InferParameter zero = InferParameter.newBuilder().setInt64Param(0).build();
+        assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT).putParameters("sequence_id", zero))
+                        .trailers())
+                .containsEntry("grpc-status", "0");
+    }
+
+    @Test
+    void answersModelConfig() throws IOException {
+        var config = ModelConfigResponse.parseFrom(client.callMethod(
+                                "ModelConfig", ModelMetadataRequest.newBuilder().setName("echo"))
+                        .getMessage())
+                .getConfig();
+        assertThat(config.getOutput(0).getDataType().name()).isEqualTo("TYPE_INT16");
+        assertThat(config.getInput(0).getDimsList()).containsExactly(-1L, 2L);
+    }
+
+    @Test
+    void healthServiceFollowsReadiness() throws IOException {
+        String path = "/grpc.health.v1.Health/";
+        assertThat(HealthCheckResponse.parseFrom(client.callMethod(path + "Check", HealthCheckRequest.newBuilder())
+                                .getMessage())
+                        .getStatus())
+                .isEqualTo(ServingStatus.SERVING);
+        assertThat(client.callMethod(
+                                path + "Check", HealthCheckRequest.newBuilder().setService("other"))
+                        .trailers())
+                .containsEntry("grpc-status", "5");
+        client.callMethod("ModelInfer", createRequest("echo", TEXT));
+
+        int streamId = client.sendBody(path + "Watch", frameMessage(0, new byte[0]));
+        assertThat(client.readData(streamId, 7)).endsWith(ServingStatus.SERVING_VALUE);
+        fixture.ready = false;
+        assertThat(client.readData(streamId, 14)).endsWith(ServingStatus.NOT_SERVING_VALUE);
+        client.writeFrame(Http2FrameTypes.RST_STREAM, 0, streamId, new byte[] {0, 0, 0, 8});
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class Http2RestTest {
     private static final byte[] BODY = RestProtocolTest.BODY.getBytes(UTF_8);
 
-    private final FrontendFixture fixture = new FrontendFixture(false);
+    private final FrontendFixture fixture = new FrontendFixture();
     private final RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort());
 
     Http2RestTest() throws IOException {}
@@ -85,7 +85,7 @@ class Http2RestTest {
 
     @Test
     void refusesInvalidRequests() throws IOException {
-        assertThat(postBody("echo", BODY, ":method", "PUT").trailers()).containsEntry(":status", "400");
+        assertThat(postBody("echo", BODY, ":method", "PUT").trailers()).containsEntry(":status", "405");
         assertThat(postBody("x".repeat(600), BODY).data().toString(UTF_8)).contains("the limit is 512");
         int streamId = client.startStream("/v2/models/echo/infer", "content-length", "" + (1L << 32));
         assertThat(client.readResponse(streamId).trailers()).containsEntry(Outcome.REASON_HEADER, "TOO_LARGE");

@@ -47,6 +47,9 @@ final class RawGrpcClient implements AutoCloseable {
     boolean goAwayReceived;
     long receivedDataBytes;
 
+    /** The sum of the WINDOW_UPDATE frames that have been read, by stream. */
+    final Map<Integer, Long> grantedBytes = new HashMap<>();
+
     RawGrpcClient(int port) throws IOException {
         this(port, 1 << 30, 1 << 30);
     }
@@ -111,7 +114,7 @@ final class RawGrpcClient implements AutoCloseable {
                 .method("POST")
                 .scheme("http")
                 .authority("localhost")
-                .path(method.startsWith("/") ? method : StreamRouter.SERVICE_PATH + method)
+                .path(method.startsWith("/") ? method : GrpcMethod.SERVICE_PATH + method)
                 .add("content-type", "application/grpc");
         for (int index = 0; index < fields.length; index += 2) {
             headers.set(fields[index], fields[index + 1]);
@@ -157,33 +160,47 @@ final class RawGrpcClient implements AutoCloseable {
 
     Response readResponse(int streamId) throws IOException {
         while (!endedStreams.remove(streamId)) {
-            int lengthAndType = input.readInt();
-            int flags = input.readByte();
-            int frameStreamId = input.readInt();
-            byte[] payload = input.readNBytes(lengthAndType >>> 8);
-            byte type = (byte) lengthAndType;
-            Response response = responses.computeIfAbsent(
-                    frameStreamId, id -> new Response(new HashMap<>(), new ByteArrayOutputStream()));
-            if (type == Http2FrameTypes.DATA) {
-                response.data().writeBytes(payload);
-                receivedDataBytes += payload.length;
-            } else if (type == Http2FrameTypes.HEADERS) {
-                try {
-                    decoder.decodeHeaders(frameStreamId, Unpooled.wrappedBuffer(payload))
-                            .forEach(field -> response.trailers()
-                                    .put(
-                                            field.getKey().toString(),
-                                            field.getValue().toString()));
-                } catch (Http2Exception e) {
-                    throw new IOException(e);
-                }
-            }
-            if (type <= Http2FrameTypes.HEADERS && (flags & Http2Flags.END_STREAM) != 0) {
-                endedStreams.add(frameStreamId);
-            }
-            goAwayReceived |= type == Http2FrameTypes.GO_AWAY;
+            readFrame();
         }
         return responses.remove(streamId);
+    }
+
+    /** Reads frames until the response on {@code streamId} has {@code byteCount} bytes of data, and returns those. */
+    byte[] readData(int streamId, int byteCount) throws IOException {
+        while (!responses.containsKey(streamId)
+                || responses.get(streamId).data().size() < byteCount) {
+            readFrame();
+        }
+        return responses.get(streamId).data().toByteArray();
+    }
+
+    void readFrame() throws IOException {
+        int lengthAndType = input.readInt();
+        int flags = input.readByte();
+        int frameStreamId = input.readInt();
+        byte[] payload = input.readNBytes(lengthAndType >>> 8);
+        byte type = (byte) lengthAndType;
+        Response response = responses.computeIfAbsent(
+                frameStreamId, id -> new Response(new HashMap<>(), new ByteArrayOutputStream()));
+        if (type == Http2FrameTypes.DATA) {
+            response.data().writeBytes(payload);
+            receivedDataBytes += payload.length;
+        } else if (type == Http2FrameTypes.HEADERS) {
+            try {
+                decoder.decodeHeaders(frameStreamId, Unpooled.wrappedBuffer(payload))
+                        .forEach(field -> response.trailers()
+                                .put(field.getKey().toString(), field.getValue().toString()));
+            } catch (Http2Exception e) {
+                throw new IOException(e);
+            }
+        }
+        if (type <= Http2FrameTypes.HEADERS && (flags & Http2Flags.END_STREAM) != 0) {
+            endedStreams.add(frameStreamId);
+        }
+        goAwayReceived |= type == Http2FrameTypes.GO_AWAY;
+        if (type == Http2FrameTypes.WINDOW_UPDATE) {
+            grantedBytes.merge(frameStreamId, (long) ByteBuffer.wrap(payload).getInt(), Long::sum);
+        }
     }
 
     @Override

@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 class RestProtocolTest {
     static final String BODY = createBody("receipt");
 
-    private final FrontendFixture fixture = new FrontendFixture(false);
+    private final FrontendFixture fixture = new FrontendFixture();
 
     static String createBody(String text) {
         return "{\"inputs\":[{\"name\":\"input\",\"datatype\":\"BYTES\",\"shape\":[1],\"data\":[\"" + text + "\"]}]}";
@@ -64,7 +64,7 @@ class RestProtocolTest {
         HttpResponse<String> response = fixture.postJson("echo/versions/sha256%3Aab", "\uFEFF" + """
                 {"inputs": [{"data": [[1, 2], [3, -4]], "unknown": {"data": [9]}, "shape": [2, 2], "datatype": "INT8", "name": "a", "parameters": null},\r
                             {"name": "b", "shape": [3], "datatype": "FP32", "data": [0.5, NaN, "-Infinity"]}],\r
-                 "model_name": "ignored", "parameters": {"timeout": 180000, "other": [1]}, "id": "r\\"1"}""");
+                 "model_name": "ignored", "parameters": {"timeout": 180000, "other": [1], "sequence_id": 0, "sequence_end": false}, "id": "r\\"1"}""");
         assertThat(parseBody(response))
                 .isEqualTo(JsonMapper.shared().readTree("""
                 {"model_name": "echo", "model_version": "DIGEST", "id": "r\\"1", "parameters": {"digest": "DIGEST"},
@@ -156,6 +156,10 @@ class RestProtocolTest {
             {} {} | continues after
             {"inputs": []} | has no inputs
             {"parameters": {"timeout": -1}} | 'timeout'
+            {"parameters": {"sequence_id": 7}} | 'sequence_id' is not supported
+            {"outputs": [{"name": "a", "parameters": {"classification": 3}}]} | 'classification' is not supported
+            {"outputs": [{"name": "a", "parameters": {"shared_memory_region": "r"}}]} | 'shared_memory_region'
+            {"inputs": [{"name": "a", "parameters": {"shared_memory_byte_size": 4}}]} | 'shared_memory_byte_size'
             {"inputs": [{"name": "a", "shape": [1], "datatype": "FLOAT", "data": [1]}]} | 'FLOAT'
             {"inputs": [{"name": "a", "shape": [2], "datatype": "INT8", "data": [1]}]} | needs 2 bytes
             {"inputs": [{"name": "a", "shape": [1], "datatype": "INT8", "data": [128]}]} | outside the range of INT8
@@ -201,8 +205,43 @@ class RestProtocolTest {
     @Test
     void limitsTheNumberOfHeaders() throws IOException {
         assertThat(exchangeText(formatRequest("echo", BODY, "a: b\r\n".repeat(100))))
-                .startsWith("HTTP/1.1 413")
+                .startsWith("HTTP/1.1 431")
                 .contains("64 headers");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET /v2/models/echo/infer, Host: a, 405, Allow: POST",
+        "DELETE /v2/models/echo, Host: a, 405, Allow: GET",
+        "POST /v2/models/echo/infer, Content-Encoding: br, 415, Accept-Encoding: gzip",
+        "GET http://localhost:8000/v2/models/echo, Host: a, 200, versions",
+        "GET HTTPS://localhost/v2/health/live, Host: a, 200, live"
+    })
+    void usesTheStatusCodesOfHttp(String methodAndTarget, String header, int expectedStatus, String expectedText)
+            throws IOException {
+        assertThat(exchangeText(methodAndTarget + " HTTP/1.1\r\nConnection: close\r\n" + header + "\r\n\r\n"))
+                .startsWith("HTTP/1.1 " + expectedStatus)
+                .contains(expectedText);
+    }
+
+    @Test
+    void answersEveryRequestThatPrecedesAHalfClose() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), fixture.frontend.getHttpPort())) {
+            socket.setSoTimeout((int) FrontendFixture.TIMEOUT.toMillis());
+            socket.getOutputStream()
+                    .write((formatRequest("hold", BODY, "") + formatRequest("expand", createBody("second"), ""))
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readNBytes(4)).asString(UTF_8).isEqualTo("HTTP");
+            fixture.waitUntil("the first call", () -> !fixture.heldReplies.isEmpty());
+            fixture.releaseHeldCalls();
+            assertThat(socket.getInputStream().readAllBytes())
+                    .asString(UTF_8)
+                    .startsWith("/1.1 200")
+                    .containsSubsequence("receipt", "HTTP/1.1 200")
+                    .hasSizeGreaterThan(4 << 20)
+                    .endsWith("]}]}");
+        }
     }
 
     @Test
@@ -236,6 +275,10 @@ class RestProtocolTest {
         assertThat(fixture.send(fixture.createRequest("/v2/models/echo/versions/" + FrontendFixture.DIGEST + "/ready"))
                         .statusCode())
                 .isEqualTo(200);
+        assertThat(parseBody(fixture.send(fixture.createRequest("/v2/models/echo/config")))
+                        .at("/input/0")
+                        .toString())
+                .isEqualTo("{\"name\":\"x\",\"data_type\":\"TYPE_INT16\",\"dims\":[-1,2]}");
         assertThat(fixture.send(fixture.createRequest("/v2/models/hold/ready")).statusCode())
                 .isEqualTo(503);
         assertThat(fixture.send(fixture.createRequest("/v2/models/absent")).statusCode())

@@ -17,15 +17,22 @@ public enum Compression {
     /** With the zlib wrapper. */
     DEFLATE;
 
+    public static final String ACCEPTED_NAMES = "gzip,deflate";
+
     private static final int COPY_BYTES = 16 << 10;
 
-    public static Compression parseName(@Nullable CharSequence name) {
+    /** Returns null for an unknown {@code name}. */
+    public static @Nullable Compression findByName(@Nullable CharSequence name) {
         return switch (name == null ? "" : name.toString().toLowerCase(Locale.ROOT)) {
             case "", "identity" -> IDENTITY;
             case "gzip", "x-gzip" -> GZIP;
             case "deflate" -> DEFLATE;
-            default -> throw new InvalidInputException("encoding '" + name + "' is not gzip, deflate or identity");
+            default -> null;
         };
+    }
+
+    public static String describeUnknownName(@Nullable CharSequence name) {
+        return "encoding '" + name + "' is not gzip, deflate or identity";
     }
 
     /** Appends the decompressed {@code source} to {@code target}. Returns false if it has more than {@code maxBytes}. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code ModelInferRequest} and {@code ModelInferResponse}. A result is typed or raw as its request was. */
 public final class GrpcCodec extends RequestCodec {
@@ -27,20 +29,35 @@ public final class GrpcCodec extends RequestCodec {
     private static final int MAX_FIELD_COUNT = 4 * Limits.MAX_TENSOR_COUNT;
 
     private static final int MAX_TIMEOUT_ENTRY_BYTES = 64;
+    /** The tag and the length of a text of up to 127 bytes. */
+    private static final int TEXT_HEADER_BYTES = 2;
+
     private static final int MAP_KEY = 1;
     private static final int MAP_VALUE = 2;
 
     private boolean raw;
 
-    /** Returns the model name if it is the first field of {@code prefix}, as every protobuf library writes it; else "". */
-    public static String peekModelName(ByteBuf prefix) {
-        int length = prefix.readableBytes() < 2 ? -1 : prefix.getByte(1);
-        return length >= 0
-                        && length + 2 <= prefix.readableBytes()
-                        && prefix.getByte(0)
-                                == (ModelInferRequest.MODEL_NAME_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED)
-                ? prefix.toString(2, length, UTF_8)
-                : "";
+    /** Every protobuf library writes the name first and the version, if there is one, second. */
+    @Override
+    public void peekHead(ByteBuf prefix) {
+        int nameBytes = measureText(prefix, 0, ModelInferRequest.MODEL_NAME_FIELD_NUMBER);
+        if (nameBytes > 0) {
+            modelName = prefix.toString(TEXT_HEADER_BYTES, nameBytes, UTF_8);
+            int versionIndex = TEXT_HEADER_BYTES + nameBytes;
+            int versionBytes = measureText(prefix, versionIndex, ModelInferRequest.MODEL_VERSION_FIELD_NUMBER);
+            modelVersion =
+                    versionBytes > 0 ? prefix.toString(versionIndex + TEXT_HEADER_BYTES, versionBytes, UTF_8) : "";
+        }
+    }
+
+    /** Returns the length of the text at {@code index}; not positive if that is another field, long or incomplete. */
+    private static int measureText(ByteBuf prefix, int index, int fieldNumber) {
+        int availableBytes = prefix.writerIndex() - index - TEXT_HEADER_BYTES;
+        if (availableBytes < 0 || prefix.getByte(index) != (fieldNumber << 3 | WIRETYPE_LENGTH_DELIMITED)) {
+            return 0;
+        }
+        int lengthByte = prefix.getByte(index + 1);
+        return lengthByte <= availableBytes ? lengthByte : 0;
     }
 
     @Override
@@ -51,16 +68,29 @@ public final class GrpcCodec extends RequestCodec {
     @Override
     public void readHead(ByteBuf body) {
         ProtoReader request = new ProtoReader(body, 0, body.writerIndex());
+        long convertedBytes = 0;
         for (int fieldCount = 1; request.readField(); fieldCount++) {
             if (fieldCount > MAX_FIELD_COUNT) {
                 throw new TooLargeException("the request has more than " + MAX_FIELD_COUNT + " fields");
             }
+            if (request.getFieldNumber() != ModelInferRequest.RAW_INPUT_CONTENTS_FIELD_NUMBER) {
+                convertedBytes += request.getValueLength();
+            }
+            needsLongConversion = convertedBytes > Limits.INLINE_BYTES;
             switch (request.getFieldNumber()) {
                 case ModelInferRequest.MODEL_NAME_FIELD_NUMBER -> modelName = request.getText("model_name");
                 case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> modelVersion = request.getText("model_version");
                 case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> {
                     if (request.getValueLength() <= MAX_TIMEOUT_ENTRY_BYTES) {
-                        readParameter(request.getMessage());
+                        readTimeout(new Parameter(request.getMessage()));
+                    }
+                }
+                case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
+                    if (!needsLongConversion && body.writerIndex() > Limits.INLINE_BYTES) {
+                        Input input = new Input(request.getMessage());
+                        if (input.dataTypeName.equals(DataType.BYTES.name())) {
+                            countBytesElements(input.shape);
+                        }
                     }
                 }
                 default -> {}
@@ -68,17 +98,64 @@ public final class GrpcCodec extends RequestCodec {
         }
     }
 
-    private void readParameter(ProtoReader entry) {
+    /** An entry of a map of parameters. */
+    private static final class Parameter {
         String key = "";
-        ProtoReader value = null;
-        while (entry.readField()) {
-            if (entry.getFieldNumber() == MAP_KEY) {
-                key = entry.getText("parameters");
-            } else if (entry.getFieldNumber() == MAP_VALUE) {
-                value = entry.getMessage();
+
+        @Nullable
+        ProtoReader value;
+
+        Parameter(ProtoReader entry) {
+            while (entry.readField()) {
+                if (entry.getFieldNumber() == MAP_KEY) {
+                    key = entry.getText("parameters");
+                } else if (entry.getFieldNumber() == MAP_VALUE) {
+                    value = entry.getMessage();
+                }
             }
         }
-        while (key.equals("timeout") && value != null && value.readField()) {
+
+        void checkSupported() {
+            while (value != null && value.readField()) {
+                if (value.getWireType() == WIRETYPE_VARINT ? value.getVarint() != 0 : value.getValueLength() > 0) {
+                    checkParameter(key);
+                }
+            }
+        }
+    }
+
+    /** An {@code InferInputTensor}. */
+    private static final class Input {
+        String name = "";
+        String dataTypeName = "";
+        long[] shape = {};
+
+        @Nullable
+        ProtoReader contents;
+
+        Input(ProtoReader input) {
+            while (input.readField()) {
+                switch (input.getFieldNumber()) {
+                    case InferInputTensor.NAME_FIELD_NUMBER -> name = input.getText("inputs.name");
+                    case InferInputTensor.DATATYPE_FIELD_NUMBER -> dataTypeName = input.getText("inputs.datatype");
+                    case InferInputTensor.SHAPE_FIELD_NUMBER -> {
+                        for (ProtoReader sizes = input.getVarints();
+                                sizes.hasRemaining() && shape.length <= Tensor.MAX_RANK; ) {
+                            shape = Arrays.copyOf(shape, shape.length + 1);
+                            shape[shape.length - 1] = sizes.readVarint();
+                        }
+                    }
+                    case InferInputTensor.PARAMETERS_FIELD_NUMBER -> new Parameter(input.getMessage()).checkSupported();
+                    case InferInputTensor.CONTENTS_FIELD_NUMBER -> contents = input.getMessage();
+                    default -> {}
+                }
+            }
+        }
+    }
+
+    private void readTimeout(Parameter parameter) {
+        ProtoReader value = parameter.value;
+        while (parameter.key.equals("timeout") && value != null && value.readField()) {
             switch (value.getFieldNumber()) {
                 case InferParameter.INT64_PARAM_FIELD_NUMBER -> setTimeoutMicros(value.getVarint());
                 case InferParameter.UINT64_PARAM_FIELD_NUMBER -> setTimeoutMicros(Math.max(0, value.getVarint()));
@@ -94,6 +171,7 @@ public final class GrpcCodec extends RequestCodec {
         for (ProtoReader request = new ProtoReader(body, 0, body.writerIndex()); request.readField(); ) {
             switch (request.getFieldNumber()) {
                 case ModelInferRequest.ID_FIELD_NUMBER -> requestId = request.getText("id");
+                case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> new Parameter(request.getMessage()).checkSupported();
                 case ModelInferRequest.INPUTS_FIELD_NUMBER -> {
                     Limits.checkTensorCount("inputs", inputs.size());
                     inputs.add(request.getMessage());
@@ -110,7 +188,7 @@ public final class GrpcCodec extends RequestCodec {
         }
         ProtoReader rawContents = new ProtoReader(body, 0, body.writerIndex());
         for (ProtoReader input : inputs) {
-            readInput(body, input, rawContents, batch);
+            readInput(body, new Input(input), rawContents, batch);
         }
     }
 
@@ -119,32 +197,18 @@ public final class GrpcCodec extends RequestCodec {
         while (output.readField()) {
             if (output.getFieldNumber() == InferRequestedOutputTensor.NAME_FIELD_NUMBER) {
                 name = output.getText("outputs.name");
+            } else if (output.getFieldNumber() == InferRequestedOutputTensor.PARAMETERS_FIELD_NUMBER) {
+                new Parameter(output.getMessage()).checkSupported();
             }
         }
         addRequestedOutput(name);
     }
 
-    private void readInput(ByteBuf body, ProtoReader input, ProtoReader rawContents, InputBatch batch) {
-        String name = "";
-        String dataTypeName = "";
-        long[] shape = {};
-        ProtoReader contents = null;
-        while (input.readField()) {
-            switch (input.getFieldNumber()) {
-                case InferInputTensor.NAME_FIELD_NUMBER -> name = input.getText("inputs.name");
-                case InferInputTensor.DATATYPE_FIELD_NUMBER -> dataTypeName = input.getText("inputs.datatype");
-                case InferInputTensor.SHAPE_FIELD_NUMBER -> {
-                    for (ProtoReader sizes = input.getVarints();
-                            sizes.hasRemaining() && shape.length <= Tensor.MAX_RANK; ) {
-                        shape = Arrays.copyOf(shape, shape.length + 1);
-                        shape[shape.length - 1] = sizes.readVarint();
-                    }
-                }
-                case InferInputTensor.CONTENTS_FIELD_NUMBER -> contents = input.getMessage();
-                default -> {}
-            }
-        }
-        DataType dataType = DataType.parseName(dataTypeName);
+    private void readInput(ByteBuf body, Input input, ProtoReader rawContents, InputBatch batch) {
+        String name = input.name;
+        long[] shape = input.shape;
+        ProtoReader contents = input.contents;
+        DataType dataType = DataType.parseName(input.dataTypeName);
         if (!raw) {
             int startIndex = batch.getConversionBuffer().writerIndex();
             while (contents != null && contents.readField()) {

@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -71,21 +70,16 @@ public final class JsonCodec extends RequestCodec {
     }
 
     private final int requestJsonBytes;
-    private final @Nullable ModelSignature signature;
     private final List<Input> inputs = new ArrayList<>(1);
     private final Map<String, Boolean> binaryByOutput = new HashMap<>();
     private boolean binaryByDefault;
     private int resultJsonBytes = WHOLE_BODY;
 
-    /**
-     * @param requestJsonBytes the length of the JSON part, or {@link #WHOLE_BODY}
-     * @param signature describes the only input if {@code requestJsonBytes} is 0
-     */
-    public JsonCodec(String modelName, String modelVersion, int requestJsonBytes, @Nullable ModelSignature signature) {
+    /** @param requestJsonBytes the length of the JSON part, or {@link #WHOLE_BODY} */
+    public JsonCodec(String modelName, String modelVersion, int requestJsonBytes) {
         this.modelName = modelName;
         this.modelVersion = modelVersion;
         this.requestJsonBytes = requestJsonBytes;
-        this.signature = signature;
     }
 
     public static JsonGenerator createGenerator(ByteBuf target) {
@@ -115,6 +109,18 @@ public final class JsonCodec extends RequestCodec {
         if (requestJsonBytes != 0) {
             parseObject(body, this::readRequest);
         }
+        needsLongConversion = requestJsonBytes == 0 || !isHeadSmall(body.readableBytes());
+        for (Input input : inputs) {
+            if (input.dataType == DataType.BYTES && input.shape != null) {
+                countBytesElements(input.shape);
+            }
+        }
+    }
+
+    /** The signature describes the only input of a body without a JSON part. */
+    @Override
+    public boolean needsSignature() {
+        return requestJsonBytes == 0;
     }
 
     private void parseObject(ByteBuf body, Consumer<JsonParser> reader) {
@@ -201,7 +207,7 @@ public final class JsonCodec extends RequestCodec {
                 case "timeout" ->
                     setTimeoutMicros(parser.currentToken() == JsonToken.VALUE_NUMBER_INT ? parser.getLongValue() : -1);
                 case "binary_data_output" -> binaryByDefault = readFlag(parser, key);
-                default -> parser.skipChildren();
+                default -> skipParameter(parser, key);
             }
         }
     }
@@ -213,8 +219,21 @@ public final class JsonCodec extends RequestCodec {
             if (key.equals(name)) {
                 reader.run();
             }
-            parser.skipChildren();
+            skipParameter(parser, key);
         }
+    }
+
+    private static void skipParameter(JsonParser parser, String key) {
+        boolean unset = switch (parser.currentToken()) {
+            case VALUE_FALSE -> true;
+            case VALUE_NUMBER_INT -> parser.getString().equals("0");
+            case VALUE_STRING -> parser.getStringLength() == 0;
+            default -> false;
+        };
+        if (!unset) {
+            checkParameter(key);
+        }
+        parser.skipChildren();
     }
 
     private static Input readInput(JsonParser parser) {

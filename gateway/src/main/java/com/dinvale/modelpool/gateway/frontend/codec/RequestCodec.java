@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
@@ -21,17 +22,64 @@ public abstract class RequestCodec {
     /** Usually enough for the parts of a response that are not tensor contents. */
     private static final int ENVELOPE_BYTES = 400;
 
+    /** Checking the length prefixes of this many {@code BYTES} elements takes about as long as a small body. */
+    private static final int MAX_SHARED_ELEMENT_COUNT = 1024;
+
+    /** Parameters of Triton's extensions that change a result, and that the pool does not implement. */
+    private static final Set<String> UNSUPPORTED_PARAMETERS = Set.of(
+            "classification",
+            "sequence_id",
+            "sequence_start",
+            "sequence_end",
+            "shared_memory_region",
+            "shared_memory_byte_size",
+            "shared_memory_offset");
+
     String modelName = "";
     String modelVersion = "";
     String requestId = "";
+
+    @Nullable
+    ModelSignature signature;
+
+    /** Whether the body has more than a small one's worth of anything but raw contents. */
+    boolean needsLongConversion;
+
+    private long bytesElementCount;
     private long timeoutNanos = Long.MAX_VALUE;
     private @Nullable Set<String> requestedOutputs;
+
+    /** Takes the model's name and version from the first bytes of a body, if they are there and not known yet. */
+    public void peekHead(ByteBuf prefix) {}
 
     /** Whether {@link #readHead} takes little time for a body of {@code bodyBytes}. */
     public abstract boolean isHeadSmall(int bodyBytes);
 
     /** Reads what admission needs, and skips the contents of tensors. */
     public abstract void readHead(ByteBuf body);
+
+    /** Whether {@link #decodeInputs} takes little time however large the body is, because it shares the contents. */
+    public final boolean sharesAllContents() {
+        return !needsLongConversion && bytesElementCount <= MAX_SHARED_ELEMENT_COUNT;
+    }
+
+    /** Counts the elements of a {@code BYTES} input, whose length prefixes {@link #decodeInputs} has to visit. */
+    final void countBytesElements(long[] shape) {
+        long elementCount = 1;
+        for (long size : shape) {
+            elementCount = Math.min(elementCount * Math.clamp(size, 0, Integer.MAX_VALUE), Integer.MAX_VALUE);
+        }
+        bytesElementCount += elementCount;
+    }
+
+    /** Whether {@link #decodeInputs} needs {@link #setSignature}. */
+    public boolean needsSignature() {
+        return false;
+    }
+
+    public final void setSignature(@Nullable ModelSignature signature) {
+        this.signature = signature;
+    }
 
     /** Returns the input {@code TensorBatch}, which the caller must release. */
     public final ByteBuf decodeInputs(ByteBuf body, ByteBufAllocator allocator) {
@@ -105,6 +153,14 @@ public abstract class RequestCodec {
         }
         Limits.checkTensorCount("outputs", requestedOutputs.size());
         requestedOutputs.add(name);
+    }
+
+    /** Throws if ignoring the parameter, whose value is not 0, false or empty, would give a wrong result. */
+    static void checkParameter(String key) {
+        if (UNSUPPORTED_PARAMETERS.contains(key)) {
+            throw new InvalidInputException("parameter '" + key + "' is not supported: the pool has no "
+                    + "classification, sequence or shared-memory extension");
+        }
     }
 
     /** Applies the parameter {@code timeout}, in which 0 stands for the model's deadline. */

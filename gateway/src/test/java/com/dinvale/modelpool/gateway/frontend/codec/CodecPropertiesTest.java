@@ -124,7 +124,7 @@ class CodecPropertiesTest {
     }
 
     private static JsonCodec createJsonCodec() {
-        return new JsonCodec("model", "", JsonCodec.WHOLE_BODY, null);
+        return new JsonCodec("model", "", JsonCodec.WHOLE_BODY);
     }
 
     @Property(tries = 500, seed = "1")

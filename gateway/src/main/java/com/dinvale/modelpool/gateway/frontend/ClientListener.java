@@ -1,0 +1,149 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One port for clients. It passes a plaintext connection to a bulk loop, and a TLS one to a {@link HandshakeQueue}. */
+final class ClientListener extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientListener.class);
+
+    /** Accepting stays ahead of the handshakes, so that the newest connection is known when the next one is chosen. */
+    private static final int ACCEPTS_PER_ITERATION = 128;
+
+    private static final long ACCEPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int MAX_TTL = 255;
+    private static final ChannelOption<Integer> IP_MINTTL = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+    private static final ChannelOption<Integer> IPV6_MINHOPCOUNT =
+            new IntegerUnixChannelOption("IPV6_MINHOPCOUNT", 41, 73);
+
+    /** A connection that is ready for its protocol, on {@code loop}. A handshake loop has no {@code loopClass}. */
+    record Accepted(
+            FrontendState state,
+            Channel channel,
+            ConnectionLoop loop,
+            @Nullable TrafficClass loopClass) {}
+
+    /** @param installer adds the protocol's handlers to a connection */
+    record Port(
+            Address address,
+            TlsCredentials.Usage usage,
+            AtomicInteger connectionCount,
+            int maxConnections,
+            Consumer<Accepted> installer) {}
+
+    private final FrontendState state;
+    private final @Nullable TlsCredentials credentials;
+    private final Port port;
+    private final List<HandshakeQueue> handshakeQueues;
+    private final NodeLoop loop;
+    private final EpollServerSocketChannel listener = new EpollServerSocketChannel();
+    private final int portNumber;
+    private int nextQueueIndex;
+
+    /** Accepts on the loop of the first of {@code handshakeQueues}. */
+    ClientListener(FrontendState state, Security security, Port port, List<HandshakeQueue> handshakeQueues) {
+        this.state = state;
+        this.port = port;
+        this.handshakeQueues = handshakeQueues;
+        credentials = security.getCredentials();
+        loop = handshakeQueues.getFirst().loop;
+        listener.config().setReuseAddress(true).setMaxMessagesPerRead(ACCEPTS_PER_ITERATION);
+        listener.pipeline().addLast(this);
+        loop.getEventLoop().register(listener).syncUninterruptibly();
+        InetSocketAddress address =
+                new InetSocketAddress(port.address().host(), port.address().port());
+        security.checkListener(address);
+        Throwable error = listener.bind(address).awaitUninterruptibly().cause();
+        if (error != null) {
+            throw new OperationFailedException("cannot listen on " + port.address() + ": " + error.getMessage(), error);
+        }
+        portNumber = listener.localAddress().getPort();
+    }
+
+    int getPortNumber() {
+        return portNumber;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        SocketChannel channel = (SocketChannel) message;
+        if (port.connectionCount().get() >= port.maxConnections()) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        port.connectionCount().incrementAndGet();
+        channel.config().setKeepAlive(true);
+        if (credentials == null) {
+            ConnectionLoop target = state.selectIoLoop(false);
+            register(
+                    channel,
+                    target.loop,
+                    () -> port.installer().accept(new Accepted(state, channel, target, TrafficClass.BULK)));
+        } else {
+            TlsCredentials tls = credentials;
+            HandshakeQueue queue = handshakeQueues.get(nextQueueIndex);
+            nextQueueIndex = (nextQueueIndex + 1) % handshakeQueues.size();
+            register(
+                    channel,
+                    queue.loop,
+                    () -> queue.addConnection(
+                            channel,
+                            () -> tls.createHandler(port.usage(), channel.alloc()),
+                            () -> port.installer()
+                                    .accept(new Accepted(state, channel, state.getLoop(queue.loop), null))));
+        }
+    }
+
+    private void register(Channel channel, NodeLoop target, Runnable initializer) {
+        target.execute(() -> target.getEventLoop().register(channel).addListener(registered -> {
+            channel.closeFuture().addListener(closed -> port.connectionCount().decrementAndGet());
+            if (registered.isSuccess()) {
+                initializer.run();
+            }
+        }));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.warn("cannot accept a connection on {}: {}", port.address(), cause.getMessage());
+        listener.config().setAutoRead(false);
+        loop.schedule(ACCEPT_RETRY_NANOS, () -> listener.config().setAutoRead(true));
+    }
+
+    /**
+     * Closes the port without resetting a connection that the kernel has established but not handed over yet. A minimum
+     * TTL makes the kernel drop new SYNs while those are accepted; a client that repeats its SYN is refused.
+     */
+    void closeGracefully() {
+        loop.execute(() -> {
+            loop.schedule(CLOSE_DELAY_NANOS, listener::close);
+            try {
+                listener.config().setOption(IP_MINTTL, MAX_TTL);
+                listener.config().setOption(IPV6_MINHOPCOUNT, MAX_TTL);
+            } catch (ChannelException e) {
+                LOG.debug("the listener on {} has no minimum TTL", port.address(), e);
+            }
+        });
+    }
+}
