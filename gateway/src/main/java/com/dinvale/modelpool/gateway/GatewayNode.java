@@ -70,6 +70,7 @@ public final class GatewayNode implements RunningNode {
                         new NodeEndpoints(
                                 node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry))));
         unboundMeters.add(frontend);
+        loop.execute(() -> backend.getCoordination().setPeerReturnListener(frontend::rebalanceConnections));
         Thread.ofPlatform()
                 .name("warm-up-client")
                 .daemon()

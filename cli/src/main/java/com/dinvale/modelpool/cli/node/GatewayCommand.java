@@ -37,8 +37,9 @@ public final class GatewayCommand extends NodeCommand {
     @Option(
             names = "--max-connection-age",
             paramLabel = "DURATION",
-            description = "After this time a client is asked to reconnect, so that load balancers rebalance."
-                    + " 0s is no limit (default: 30m).")
+            description = "After this time, or soon after another gateway has started, a client is asked to reconnect,"
+                    + " so that load balancers rebalance."
+                    + " 0s turns both off (default: 30m).")
     Duration maxConnectionAge = Duration.ofMinutes(30);
 
     @Option(

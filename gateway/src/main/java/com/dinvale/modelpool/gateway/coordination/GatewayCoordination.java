@@ -33,6 +33,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -49,6 +50,8 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
     private final Map<String, Integer> grpcPorts = new HashMap<>();
+    private final Map<String, Long> preferredIncarnations = new HashMap<>();
+    private Runnable peerReturnListener = () -> {};
 
     public GatewayCoordination(
             Transport transport,
@@ -182,6 +185,18 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         coordinator.onPeerMessage(message);
         grpcPorts.put(message.getGatewayId(), message.getGrpcPort());
         slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
+        if (!message.getHealth().getPreferred()) {
+            preferredIncarnations.remove(message.getGatewayId());
+        } else if (!Objects.equals(
+                preferredIncarnations.put(message.getGatewayId(), message.getIncarnation()),
+                message.getIncarnation())) {
+            peerReturnListener.run();
+        }
+    }
+
+    /** {@code peerReturnListener} runs whenever another gateway starts to accept clients. */
+    public void setPeerReturnListener(Runnable peerReturnListener) {
+        this.peerReturnListener = peerReturnListener;
     }
 
     private boolean isInContact(String gatewayId) {

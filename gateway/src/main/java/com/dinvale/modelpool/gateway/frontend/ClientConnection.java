@@ -56,12 +56,15 @@ final class ClientConnection implements Executor {
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean mailboxScheduled = new AtomicBoolean();
     private final Runnable mailboxTask = this::runMailbox;
-    private final long retirementNanos;
+    private final long openedNanos;
     private volatile ConnectionLoop loop;
     private volatile boolean moving;
 
     /** The class of {@link #loop}; null for a handshake loop. */
     private @Nullable TrafficClass loopClass;
+
+    /** The age at which the client is asked to reconnect. */
+    private long maxAgeNanos;
 
     private long criticalUntilNanos;
     private boolean retired;
@@ -77,10 +80,10 @@ final class ClientConnection implements Executor {
         loopClass = accepted.loopClass();
         this.protocol = protocol;
         classifier = new TrafficClassifier(multiplexed);
-        criticalUntilNanos = getNanos();
-        // The jitter spreads the reconnections of clients that connected together.
-        retirementNanos = getNanos()
-                + (long) (ThreadLocalRandom.current().nextDouble(0.75, 1) * (double) state.maxConnectionAgeNanos);
+        openedNanos = getNanos();
+        criticalUntilNanos = openedNanos;
+        maxAgeNanos =
+                state.maxConnectionAgeNanos == 0 ? Long.MAX_VALUE : drawNanos(state.maxConnectionAgeNanos, 0.75, 1);
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         state.connections.add(this);
         loop.connections.add(this);
@@ -142,7 +145,7 @@ final class ClientConnection implements Executor {
     }
 
     void sweep(long nowNanos) {
-        if (state.draining || (state.maxConnectionAgeNanos > 0 && nowNanos - retirementNanos > 0)) {
+        if (state.draining || nowNanos - openedNanos > maxAgeNanos) {
             retire();
         }
         protocol.checkTimeouts(nowNanos);
@@ -151,6 +154,20 @@ final class ClientConnection implements Executor {
             moveTo(TrafficClass.LIGHT);
         }
         moveIfNeeded();
+    }
+
+    /** A young connection stays, because its balancer may have known the new gateway already. */
+    void retireSoon() {
+        long ageNanos = getNanos() - openedNanos;
+        long delayNanos = state.tuning.balancerDelayNanos();
+        if (state.maxConnectionAgeNanos > 0 && ageNanos > delayNanos) {
+            maxAgeNanos = Math.min(maxAgeNanos, ageNanos + drawNanos(delayNanos, 1, 4));
+        }
+    }
+
+    /** The jitter spreads the reconnections of many clients. */
+    private static long drawNanos(long nanos, double minFactor, double maxFactor) {
+        return (long) (ThreadLocalRandom.current().nextDouble(minFactor, maxFactor) * (double) nanos);
     }
 
     void retire() {

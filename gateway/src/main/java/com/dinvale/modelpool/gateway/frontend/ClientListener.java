@@ -11,6 +11,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
@@ -68,7 +69,12 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         this.handshakeQueues = handshakeQueues;
         credentials = security.getCredentials();
         loop = handshakeQueues.getFirst().loop;
-        listener.config().setReuseAddress(true).setMaxMessagesPerRead(ACCEPTS_PER_ITERATION);
+        // By default the epoll transport accepts one connection per iteration, whatever the limit.
+        listener.config()
+                .setReuseAddress(true)
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(ACCEPTS_PER_ITERATION));
         listener.pipeline().addLast(this);
         loop.getEventLoop().register(listener).syncUninterruptibly();
         InetSocketAddress address =

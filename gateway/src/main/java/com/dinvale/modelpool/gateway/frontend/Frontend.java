@@ -33,8 +33,8 @@ public final class Frontend implements MeterBinder, AutoCloseable {
     /** After {@code maxConnectionAge}, unless that is zero, a client is asked to reconnect. */
     public record Settings(Address httpAddress, Address grpcAddress, KeyMode keyMode, Duration maxConnectionAge) {}
 
+    final List<HandshakeQueue> handshakeQueues;
     private final FrontendState state;
-    private final List<HandshakeQueue> handshakeQueues;
     private final ClientListener httpListener;
     private final ClientListener grpcListener;
     private final Scheduler.Timer sweepTimer;
@@ -89,6 +89,11 @@ public final class Frontend implements MeterBinder, AutoCloseable {
 
     public int getGrpcPort() {
         return grpcListener.getPortNumber();
+    }
+
+    /** Asks the present clients to reconnect soon, because a load balancer now has another gateway to choose. */
+    public void rebalanceConnections() {
+        state.connections.forEach(connection -> connection.execute(connection::retireSoon));
     }
 
     /**

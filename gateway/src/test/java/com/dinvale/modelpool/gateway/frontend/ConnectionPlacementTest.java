@@ -111,6 +111,19 @@ class ConnectionPlacementTest {
     }
 
     @Test
+    void rebalancingAsksConnectedClientsToReconnect() throws IOException {
+        try (FrontendFixture balanced = new FrontendFixture(KeyMode.OPTIONAL, Security.LOOPBACK, Duration.ofHours(1));
+                RawGrpcClient grpc = new RawGrpcClient(balanced.frontend.getGrpcPort())) {
+            grpc.callMethod("ModelInfer", createRequest("echo", SMALL));
+            assertThat(grpc.goAwayReceived).isFalse();
+            balanced.frontend.rebalanceConnections();
+            while (!grpc.goAwayReceived) {
+                grpc.readFrame();
+            }
+        }
+    }
+
+    @Test
     void oldConnectionIsAskedToReconnectAndFailsNoCall() throws IOException {
         try (FrontendFixture aging = new FrontendFixture(KeyMode.OPTIONAL, Security.LOOPBACK, Duration.ofMillis(1));
                 RawGrpcClient grpc = new RawGrpcClient(aging.frontend.getGrpcPort())) {

@@ -81,7 +81,14 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         Transport transport = new Transport(loop, security, ioLoops);
         state = new FrontendState(transport, this, settings);
         // On a busy machine, a test's own client can stall for seconds.
-        state.tuning = state.tuning.withShortageTimeout(TIMEOUT);
+        FrontendTuning tuning = FrontendTuning.DEFAULT;
+        state.tuning = new FrontendTuning(
+                tuning.sweepPeriodNanos(),
+                tuning.transferTimeoutNanos(),
+                tuning.idleTimeoutNanos(),
+                TIMEOUT.toNanos(),
+                tuning.drainGraceNanos(),
+                0);
         frontend = new Frontend(
                 transport, state, settings, new NodeEndpoints(Security.LOOPBACK, () -> true, this::bindMeters));
     }
