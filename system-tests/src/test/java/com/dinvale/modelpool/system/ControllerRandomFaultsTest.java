@@ -1,0 +1,298 @@
+package com.dinvale.modelpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.client.admin.AdminReply;
+import com.dinvale.modelpool.launcher.ClusterNode;
+import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.launcher.Directories;
+import com.dinvale.modelpool.launcher.NodeProcesses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Real controllers under random faults that stay within the assumptions of P4, while {@link CounterClients} check
+ * linearizability, durability and revocations. After each fault, every member must be ready and the pool must serve.
+ *
+ * <p>By default each kind of fault occurs once. For a long run, add {@code -Dmodelpool.faultSeconds=3600
+ * -Dmodelpool.faultSeed=N}. The seed fixes the faults, but not their timing.
+ */
+class ControllerRandomFaultsTest {
+    private static final long SEED = Long.getLong("modelpool.faultSeed", 1);
+    private static final Duration MIN_DURATION = Duration.ofSeconds(Long.getLong("modelpool.faultSeconds", 0));
+    /** More than the entries between two snapshots. */
+    private static final int WRITES_PER_SNAPSHOT = 270;
+
+    private static final int SAVED_DISKS_PER_CONTROLLER = 6;
+
+    private enum Fault {
+        LAGGING_MINORITY,
+        RESTARTED_MINORITY,
+        PAUSED_LEADER,
+        POWER_FAILURE,
+        CHANGE_OF_MEMBERS,
+        FORCED_EPOCH
+    }
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final Random random = new Random(SEED);
+    private final Map<String, String> raftAddresses = new TreeMap<>();
+    private final Map<String, List<Path>> savedDisks = new TreeMap<>();
+    private ControllerFixture fixture;
+    private CounterClients clients;
+    private List<String> memberIds;
+    private String backup;
+
+    @Test
+    void acknowledgedChangesSurviveAndTheGroupServesAgain() throws IOException {
+        try (ControllerFixture started =
+                        new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 3, 5));
+                CounterClients running = new CounterClients(started, SEED)) {
+            fixture = started;
+            clients = running;
+            memberIds = fixture.getIds();
+            memberIds.forEach(id -> raftAddresses.put(
+                    id, fixture.describeMember(id).path("raft").asString()));
+            long endNanos = System.nanoTime() + MIN_DURATION.toNanos();
+            do {
+                backup = ControllerFixture.retryRequest(
+                                () -> fixture.getClient(memberIds.getFirst()).sendRequest("GET", "/v1/snapshot", null))
+                        .toString();
+                for (Fault fault : shuffleList(List.of(Fault.values()))) {
+                    // Groups of one or two have no minority, so most faults should meet a larger one.
+                    if (memberIds.size() < 3 && random.nextInt(3) != 0) {
+                        changeMembers(3 + 2 * random.nextInt(2));
+                    }
+                    printEvent(fault + " of " + memberIds);
+                    injectFault(fault);
+                    memberIds.forEach(this::waitUntilReady);
+                    clients.waitForWrites(20);
+                }
+                // Snapshots of the members' own follow those that they have received.
+                clients.waitForWrites(WRITES_PER_SNAPSHOT);
+                clients.waitForResult();
+                failPower();
+                memberIds.forEach(this::waitUntilReady);
+                clients.waitForWrites(1);
+                printEvent(clients.describeCounts());
+            } while (System.nanoTime() < endNanos);
+        }
+    }
+
+    private void injectFault(Fault fault) throws IOException {
+        switch (fault) {
+            case LAGGING_MINORITY -> restartMinority(WRITES_PER_SNAPSHOT);
+            case RESTARTED_MINORITY -> restartMinority(random.nextInt(10));
+            case PAUSED_LEADER -> pauseLeader();
+            case POWER_FAILURE -> failPower();
+            case CHANGE_OF_MEMBERS -> changeMembers(1 + random.nextInt(raftAddresses.size()));
+            case FORCED_EPOCH -> forceEpoch();
+        }
+    }
+
+    private void restartMinority(int missedWriteCount) throws IOException {
+        List<String> minority = selectMinority();
+        for (String id : minority) {
+            stopController(id, random.nextBoolean());
+        }
+        clients.waitForWrites(missedWriteCount);
+        for (String id : minority) {
+            replaceDisk(id);
+            startController(id, memberIds);
+        }
+    }
+
+    private void pauseLeader() {
+        String leader = fixture.findLeader();
+        fixture.getProcesses(leader).pauseNode(leader);
+        sleepRandomly();
+        if (memberIds.size() >= 3) {
+            clients.waitForWrites(5);
+        }
+        fixture.getProcesses(leader).resumeNode(leader);
+    }
+
+    /** Every member restarts, one after another, and so may every gateway. */
+    private void failPower() throws IOException {
+        List<String> gatewayIds = random.nextBoolean()
+                ? fixture.cluster.getNodes(NodeRole.GATEWAY).stream()
+                        .map(ClusterNode::id)
+                        .toList()
+                : List.of();
+        memberIds.forEach(id -> fixture.getProcesses(id).killNode(id));
+        fixture.killNodes(gatewayIds);
+        for (String id : memberIds) {
+            stopController(id, false);
+        }
+        List<String> minority = selectMinority();
+        for (String id : minority) {
+            replaceDisk(id);
+        }
+        fixture.startNodes(gatewayIds);
+        Set<String> startOrder = new LinkedHashSet<>(random.nextBoolean() ? minority : List.of());
+        startOrder.addAll(shuffleList(memberIds));
+        for (String id : startOrder) {
+            startController(id, memberIds);
+            sleepRandomly();
+        }
+        gatewayIds.forEach(fixture.cluster.getCluster()::waitUntilReady);
+    }
+
+    /** New members keep whatever disk they had. */
+    private void changeMembers(int memberCount) throws IOException {
+        List<String> nextIds = shuffleList(fixture.getIds()).subList(0, memberCount);
+        List<String> addedIds =
+                nextIds.stream().filter(id -> !memberIds.contains(id)).toList();
+        List<String> removedIds =
+                memberIds.stream().filter(id -> !nextIds.contains(id)).toList();
+        addedIds.forEach(id -> startController(
+                id, Stream.concat(memberIds.stream(), addedIds.stream()).toList()));
+        String body = JsonMapper.shared()
+                .writeValueAsString(Map.of(
+                        "add",
+                        addedIds.stream()
+                                .map(id -> Map.of("id", id, "raft", raftAddresses.get(id)))
+                                .toList(),
+                        "remove",
+                        removedIds));
+        TestCluster.waitUntil("the members " + nextIds, () -> {
+            if (Set.copyOf(listMemberIds(memberIds.getFirst())).equals(Set.copyOf(nextIds))) {
+                return true;
+            }
+            return fixture.getClient(memberIds.getFirst())
+                            .sendRequest("POST", "/v1/members", body)
+                            .status()
+                    == 200;
+        });
+        memberIds = nextIds;
+        TestCluster.waitUntil(
+                "the new epoch",
+                () -> nextIds.stream()
+                        .allMatch(id -> Set.copyOf(listMemberIds(id)).equals(Set.copyOf(nextIds))));
+        memberIds.forEach(this::waitUntilReady);
+        for (String id : removedIds) {
+            stopController(id, true);
+        }
+    }
+
+    /** Any members are lost for good, and any others lose their disks. The gateways hold what was acknowledged. */
+    private void forceEpoch() throws IOException {
+        List<String> survivorIds = shuffleList(memberIds).subList(0, 1 + random.nextInt(memberIds.size()));
+        List<String> erasedIds = survivorIds.subList(0, random.nextInt(survivorIds.size() + 1));
+        printEvent("survivors " + survivorIds + ", erased " + erasedIds);
+        for (String id : memberIds) {
+            if (erasedIds.contains(id) || !survivorIds.contains(id)) {
+                stopController(id, false);
+            }
+        }
+        for (String id : erasedIds) {
+            Directories.deleteDirectory(fixture.getDataDirectory(id));
+            startController(id, memberIds);
+        }
+        String target = survivorIds.getLast();
+        TestCluster.waitUntil(
+                "links between " + survivorIds,
+                () -> fixture.getClient(target)
+                        .getJson("/v1/members")
+                        .path("members")
+                        .valueStream()
+                        .noneMatch(
+                                member -> survivorIds.contains(member.path("id").asString())
+                                        && member.path("state").asString().equals("unreachable")));
+        TestCluster.waitUntil("a forced epoch", () -> {
+            AdminReply reply = fixture.getClient(target).sendRequest("POST", "/v1/snapshot/force?keep_models", backup);
+            printEvent(reply.status() + " " + reply.body());
+            return reply.status() == 200;
+        });
+        memberIds = listMemberIds(target);
+        assertThat(memberIds).containsExactlyInAnyOrderElementsOf(survivorIds);
+    }
+
+    private List<String> listMemberIds(String id) {
+        return fixture.getClient(id).getJson("/v1/members").findValuesAsString("id");
+    }
+
+    private void waitUntilReady(String id) {
+        TestCluster.waitUntil(id + " to be ready", () -> {
+            clients.checkClients();
+            return fixture.describeMember(id).path("cause").asString().isEmpty();
+        });
+    }
+
+    /** Keeps a copy of the disk, which replaces a random earlier copy once there are enough. */
+    private void stopController(String id, boolean gracefully) throws IOException {
+        NodeProcesses processes = fixture.getProcesses(id);
+        if (gracefully) {
+            processes.terminateNode(id);
+        } else {
+            processes.killNode(id);
+        }
+        processes.waitForExit(id);
+        List<Path> copies = savedDisks.computeIfAbsent(id, _ -> new ArrayList<>());
+        int index = copies.size() < SAVED_DISKS_PER_CONTROLLER ? copies.size() : random.nextInt(copies.size());
+        Path copy = directory.resolve(id + "-disk-" + index);
+        ControllerFixture.replaceDirectory(fixture.getDataDirectory(id), copy);
+        if (index == copies.size()) {
+            copies.add(copy);
+        }
+    }
+
+    /** Gives a stopped controller an empty disk, or one of its saved ones, which include the current one. */
+    private void replaceDisk(String id) throws IOException {
+        List<Path> copies = savedDisks.get(id);
+        Path copy = random.nextInt(4) == 0 ? null : copies.get(random.nextInt(copies.size()));
+        printEvent(id + " gets " + (copy == null ? "an empty disk" : copy.getFileName()));
+        if (copy == null) {
+            Directories.deleteDirectory(fixture.getDataDirectory(id));
+        } else {
+            ControllerFixture.replaceDirectory(copy, fixture.getDataDirectory(id));
+        }
+    }
+
+    private void startController(String id, List<String> peerIds) {
+        fixture.startWithOption(
+                id,
+                "--peers",
+                peerIds.stream()
+                        .map(peer -> peer + "=" + raftAddresses.get(peer))
+                        .collect(Collectors.joining(",")));
+    }
+
+    private List<String> selectMinority() {
+        return shuffleList(memberIds).subList(0, (memberIds.size() - 1) / 2);
+    }
+
+    private <T> List<T> shuffleList(List<T> elements) {
+        List<T> shuffled = new ArrayList<>(elements);
+        Collections.shuffle(shuffled, random);
+        return shuffled;
+    }
+
+    private void sleepRandomly() {
+        LockSupport.parkNanos(random.nextBoolean() ? 0 : random.nextLong(4_000_000_000L));
+    }
+
+    private static void printEvent(String event) {
+        System.out.println(Instant.now() + " " + event);
+    }
+}
