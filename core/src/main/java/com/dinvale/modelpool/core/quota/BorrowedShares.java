@@ -5,8 +5,8 @@ import java.util.*;
 
 /** The aggregator's side of the loans of one model: what it requests from its peers, and what they have lent. */
 final class BorrowedShares {
-    private final QuotaManager manager;
-    private final ModelQuota model;
+    private final PeerGroup peers;
+    private final ModelShare share;
     private final TokenBucket bucket;
     private final Map<PeerSession, Integer> unitsByLender = new LinkedHashMap<>();
 
@@ -15,37 +15,31 @@ final class BorrowedShares {
 
     private ShareRequest request;
 
-    BorrowedShares(QuotaManager manager, ModelQuota model, TokenBucket bucket) {
-        this.manager = manager;
-        this.model = model;
-        this.bucket = bucket;
-        request = ShareRequest.newBuilder().setAggregateId(manager.createId()).build();
+    BorrowedShares(PeerGroup peers, ModelShare share) {
+        this.peers = peers;
+        this.share = share;
+        bucket = share.getBucket();
+        request = ShareRequest.newBuilder().setAggregateId(peers.createId()).build();
     }
 
     ShareRequest getRequest() {
         return request;
     }
 
-    /** Returns the borrowed fraction of the quota. */
-    double getShare() {
-        double share = 0;
+    boolean isPressureHigh() {
+        return request.getPressure() == QuotaPressure.QUOTA_PRESSURE_HIGH;
+    }
+
+    void updateShare(long nowNanos) {
+        double borrowedShare = 0;
         for (Map.Entry<PeerSession, Integer> loan : unitsByLender.entrySet()) {
-            share += computeShare(loan.getKey(), loan.getValue());
+            borrowedShare += computeShare(loan.getKey(), loan.getValue());
         }
-        return share;
-    }
-
-    /** Whether some lender admits from a part of its own share. */
-    boolean hasPartialLoans() {
-        return unitsByLender.values().stream().anyMatch(units -> units < ShareLoan.WHOLE_UNITS);
-    }
-
-    int getUnits(PeerSession lender) {
-        return unitsByLender.getOrDefault(lender, 0);
+        share.setBorrowedShare(borrowedShare, nowNanos);
     }
 
     boolean isAnswered(long nowNanos) {
-        return manager.getSessions().stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
+        return peers.getSessions().stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
     }
 
     private boolean isAnswerMissing(PeerSession peer, long nowNanos) {
@@ -56,7 +50,7 @@ final class BorrowedShares {
         request = request.toBuilder()
                 .setRound(request.getRound() + 1)
                 .setPressure(pressure)
-                .setMaxUnits(maxUnits)
+                .setMaxUnits(Math.min(maxUnits, ShareLoan.WHOLE_UNITS))
                 .build();
         discardAnswers();
         sendRequests(nowNanos);
@@ -68,43 +62,45 @@ final class BorrowedShares {
     }
 
     void sendRequests(long nowNanos) {
-        for (PeerSession peer : manager.getSessions()) {
+        for (PeerSession peer : peers.getSessions()) {
             if (isAnswerMissing(peer, nowNanos)) {
-                model.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(request));
+                share.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(request));
             }
         }
     }
 
     /**
-     * A reduction is left unconfirmed while the rest of the bucket cannot cover {@code escrowCount} granted tokens. So is
-     * one from an earlier round: the lender's next answer replaces it, and would discard the tokens in its receipt.
+     * A reduction is left unconfirmed while the rest of the bucket cannot cover the granted tokens. So is
+     * one from an earlier round: the lender's next answer replaces it, and would discard the tokens in its acknowledgement.
      */
-    void onOffer(PeerSession lender, ShareTransfer offer, int escrowCount, long nowNanos) {
+    void onOffer(PeerSession lender, ShareTransfer offer, long nowNanos) {
+        int escrowCount = share.getEscrowCount();
         boolean current = offer.getRound() == request.getRound();
         if (current) {
             answeredLenders.add(lender);
         }
-        int addedUnits = offer.getUnits() - getUnits(lender);
+        int addedUnits = offer.getUnits() - unitsByLender.getOrDefault(lender, 0);
         double addedShare = computeShare(lender, addedUnits);
-        boolean coversEscrow = escrowCount == 0 || model.getBurst() * (model.getShare() + addedShare) >= escrowCount;
+        boolean coversEscrow = escrowCount == 0 || share.getBurst() * (share.getFraction() + addedShare) >= escrowCount;
         if (addedUnits < 0 && !(coversEscrow && current)) {
             return;
         }
         double returnedTokens = addedShare < 0 ? -addedShare * getTokensPerShare(nowNanos) : 0;
         bucket.addTokens(-returnedTokens, nowNanos);
         unitsByLender.put(lender, offer.getUnits());
-        model.updateShare(nowNanos);
-        bucket.addTokens(Math.min(offer.getTokens(), model.getBurst() * Math.max(0, addedShare)), nowNanos);
-        if (coversEscrow && offer.getNeedsReceipt()) {
-            sendReceipt(
+        updateShare(nowNanos);
+        bucket.addTokens(Math.min(offer.getTokens(), share.getBurst() * Math.max(0, addedShare)), nowNanos);
+        if (coversEscrow && offer.getNeedsAck()) {
+            sendAck(
                     lender,
                     ShareReceipt.newBuilder().setOfferId(offer.getOfferId()).setTokens(returnedTokens));
         }
     }
 
-    boolean removeLender(PeerSession lender) {
+    void removeLender(PeerSession lender, long nowNanos) {
         answeredLenders.remove(lender);
-        return unitsByLender.remove(lender) != null;
+        unitsByLender.remove(lender);
+        updateShare(nowNanos);
     }
 
     /** Ends every loan. No granted token may be outstanding. */
@@ -113,20 +109,21 @@ final class BorrowedShares {
         unitsByLender.forEach((lender, units) -> {
             double tokens = tokensPerShare * computeShare(lender, units);
             bucket.addTokens(-tokens, nowNanos);
-            sendReceipt(lender, ShareReceipt.newBuilder().setClosed(true).setTokens(tokens));
+            sendAck(lender, ShareReceipt.newBuilder().setClosed(true).setTokens(tokens));
         });
+        unitsByLender.clear();
+        updateShare(nowNanos);
     }
 
     private double getTokensPerShare(long nowNanos) {
-        return model.getShare() == 0 ? 0 : Math.max(0, bucket.getTokens(nowNanos)) / model.getShare();
+        return share.getFraction() == 0 ? 0 : Math.max(0, bucket.getTokens(nowNanos)) / share.getFraction();
     }
 
     private static double computeShare(PeerSession lender, int units) {
         return lender.share * units / ShareLoan.WHOLE_UNITS;
     }
 
-    private void sendReceipt(PeerSession lender, ShareReceipt.Builder receipt) {
-        model.sendEntry(
-                lender, QuotaEntry.newBuilder().setShareReceipt(receipt.setAggregateId(request.getAggregateId())));
+    private void sendAck(PeerSession lender, ShareReceipt.Builder ack) {
+        share.sendEntry(lender, QuotaEntry.newBuilder().setShareReceipt(ack.setAggregateId(request.getAggregateId())));
     }
 }

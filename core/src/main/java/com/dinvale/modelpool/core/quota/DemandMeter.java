@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.quota;
 
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 
 /**
@@ -10,14 +12,6 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
  * rates, bursts and the variance of small counts.
  */
 final class DemandMeter {
-    private static final long PEAK_WINDOW_NANOS = 5_000_000_000L;
-    private static final long MINIMUM_WINDOW_NANOS = 500_000_000;
-
-    /** Covers the clients of a failed gateway, which move to the others. */
-    private static final double HEADROOM_FACTOR = 1.5;
-
-    private static final double HEADROOM_TOKENS = 2;
-
     /** Poisson traffic has a gap of this many mean intervals about once in 20,000 requests. */
     private static final double MAX_GAP_INTERVAL_COUNT = 10;
 
@@ -27,8 +21,6 @@ final class DemandMeter {
     private long lastRequestNanos;
     private double peak;
     private double previousPeak;
-    private double minimum;
-    private double previousMinimum;
 
     void setPolicy(ModelPolicy policy) {
         decayPerNano = policy.getQuotaRate() / policy.getQuotaBurst() / 1e9;
@@ -49,34 +41,24 @@ final class DemandMeter {
     double getLevel(long timeNanos) {
         long nowNanos = Math.max(timeNanos, updatedNanos);
         level *= Math.exp((updatedNanos - nowNanos) * decayPerNano);
-        long peakWindowCount = nowNanos / PEAK_WINDOW_NANOS - updatedNanos / PEAK_WINDOW_NANOS;
+        long peakWindowCount =
+                nowNanos / THRESHOLDS.demandWindowNanos() - updatedNanos / THRESHOLDS.demandWindowNanos();
         if (peakWindowCount > 0) {
             previousPeak = peakWindowCount == 1 ? peak : level;
             peak = level;
         }
-        long minimumWindowCount = nowNanos / MINIMUM_WINDOW_NANOS - updatedNanos / MINIMUM_WINDOW_NANOS;
-        if (minimumWindowCount > 0) {
-            previousMinimum = minimumWindowCount == 1 ? minimum : level;
-            minimum = level;
-        }
-        minimum = Math.min(minimum, level);
         updatedNanos = nowNanos;
         return level;
     }
 
-    /** Returns the highest level of the last 5 to 10 s. */
+    /** Returns the highest level of the last one to two demand windows. */
     double getPeak(long nowNanos) {
         return Math.max(getLevel(nowNanos), Math.max(peak, previousPeak));
-    }
-
-    /** Returns the lowest level of the last 0.5 to 1 s. */
-    double getMinimum(long nowNanos) {
-        return Math.min(getLevel(nowNanos), Math.min(minimum, previousMinimum));
     }
 
     /** Returns the capacity in tokens that covers the peak with headroom, or 0 without recent demand. */
     double getCapacityWithHeadroom(long nowNanos) {
         double peakLevel = getPeak(nowNanos);
-        return peakLevel < 0.5 ? 0 : HEADROOM_FACTOR * peakLevel + HEADROOM_TOKENS;
+        return peakLevel < 0.5 ? 0 : THRESHOLDS.headroomFactor() * (peakLevel + 1);
     }
 }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.quota;
 
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,15 +39,11 @@ final class PeerSession {
 
     void recordRoundTrip(long sampleNanos) {
         // A message that waited out a pause says little about the next one.
-        long limitNanos = 2 * roundTripNanos + QuotaTiming.DISTANT_ROUND_TRIP_NANOS;
+        long limitNanos = 2 * roundTripNanos + 2 * THRESHOLDS.electionNanos();
         roundTripNanos += (Math.clamp(sampleNanos, 0, limitNanos) - roundTripNanos) / 8;
     }
 
-    boolean isDistant() {
-        return roundTripNanos > QuotaTiming.DISTANT_ROUND_TRIP_NANOS;
-    }
-
     boolean isInContact(long nowNanos) {
-        return !detached && nowNanos - lastHeardNanos < QuotaTiming.CONTACT_NANOS;
+        return !detached && nowNanos - lastHeardNanos < THRESHOLDS.contactNanos();
     }
 }

@@ -1,9 +1,13 @@
 package com.dinvale.modelpool.core.quota;
 
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
 import java.util.*;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,36 +21,18 @@ import org.jspecify.annotations.Nullable;
  * interval stay within those of one central bucket. A loan expires when heartbeats stop.
  */
 public final class QuotaManager {
-    /** Lets aggregators ask a new gateway for its shares before it admits anything. */
-    private static final long ANNOUNCEMENT_NANOS = 200_000_000;
-
-    private static final long RECOVERY_NANOS = 2_000_000_000;
-
-    /** Heartbeats and ticks come every 100 ms, so a longer gap is a stall, during which tokens overflow unused. */
-    private static final long STALL_NANOS = 200_000_000;
-
-    /** A longer gap between ticks is a pause. Shorter ones do not count, because an overloaded gateway has them too. */
-    private static final long PAUSE_NANOS = 1_000_000_000;
-
-    /** The time in which the requests that queued up during a pause are read. */
-    private static final long BACKLOG_NANOS = 1_000_000_000;
-
-    private static final long REJOIN_TIMEOUT_NANOS = 1_000_000_000;
-
-    /** With more peers, an aggregator cannot afford a message for each of their requests. */
-    private static final int MAX_PEERS_OF_SMALL_POOL = 7;
-
     private final String gatewayId;
     private final Scheduler clock;
     private final LongSupplier leaseExpiryNanos;
-    private final Consumer<String> sender;
+    private final PauseAwareClock runClock;
     private final ShareTable shares = new ShareTable();
     private final Map<String, ModelQuota> models = new LinkedHashMap<>();
-    private final Set<ModelQuota> aggregatedModels = new LinkedHashSet<>();
-    private final Set<ModelQuota> lentModels = new LinkedHashSet<>();
     private final Map<String, PeerSession> sessions = new LinkedHashMap<>();
     private final List<PeerSession> restartedSessions = new ArrayList<>();
-    private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
+    private final PeerGroup peers;
+
+    /** The models that may have a loan, so that idle ones cost nothing. */
+    private final Set<QuotaProtocol> activeProtocols = new LinkedHashSet<>();
 
     /** Until this time, loans and tokens from an earlier incarnation may be in use. */
     private final long shareStartNanos;
@@ -55,9 +41,8 @@ public final class QuotaManager {
     private long fencedRevision;
     private boolean active;
     private boolean draining;
-    private double ownShare;
     private long nextExpiryNanos = Long.MAX_VALUE;
-    private long degradedUntilNanos;
+    private long pausedNanos;
     private long backlogUntilNanos;
 
     /**
@@ -66,11 +51,7 @@ public final class QuotaManager {
      */
     private long rejoinUntilNanos;
 
-    private long lastTickNanos;
     private long maxRoundTripNanos;
-    private long lastId;
-    private long sentEntryCount;
-    private long waitedRequestCount;
 
     /**
      * @param clock must be far above 0, which stands for "never"
@@ -81,9 +62,9 @@ public final class QuotaManager {
         this.gatewayId = gatewayId;
         this.clock = clock;
         this.leaseExpiryNanos = leaseExpiryNanos;
-        this.sender = sender;
-        lastTickNanos = clock.getNanos();
-        shareStartNanos = lastTickNanos + QuotaTiming.RECLAIM_NANOS;
+        runClock = new PauseAwareClock(clock, THRESHOLDS.tickNanos());
+        peers = new PeerGroup(gatewayId, clock, this::expireShares, sender, sessions.values());
+        shareStartNanos = clock.getNanos() + THRESHOLDS.getReclaimNanos();
     }
 
     /** Takes one token of the model's quota. Calls back once: during this call, or after asking the aggregator. */
@@ -91,7 +72,7 @@ public final class QuotaManager {
         long nowNanos = expireShares();
         ModelQuota model = models.get(modelName);
         if (model == null) {
-            callback.onTokenDenied(QuotaTiming.CONTACT_NANOS);
+            callback.onTokenDenied(THRESHOLDS.contactNanos());
         } else {
             model.acquireToken(callback, nowNanos);
         }
@@ -105,42 +86,54 @@ public final class QuotaManager {
         long nowNanos = expireShares();
         ModelQuota model = models.get(modelName);
         if (model == null) {
-            callback.onTokenDenied(QuotaTiming.CONTACT_NANOS);
+            callback.onTokenDenied(THRESHOLDS.contactNanos());
         } else {
             model.acquireSpareToken(callback, nowNanos);
         }
     }
 
+    /** Two ticks let aggregators ask a new gateway for its shares before it admits anything. */
     public boolean hasStarted(long nowNanos) {
-        return nowNanos >= shareStartNanos + ANNOUNCEMENT_NANOS;
+        return nowNanos >= shareStartNanos + 2 * THRESHOLDS.tickNanos();
     }
 
     /** Whether this gateway has just resumed from a pause, so that a request may have waited in a socket since then. */
     public boolean isReadingBacklog(long nowNanos) {
-        return nowNanos < backlogUntilNanos || nowNanos - lastTickNanos > PAUSE_NANOS;
+        detectPause(nowNanos);
+        return nowNanos < backlogUntilNanos;
     }
 
     /** Returns the fraction of every quota that belongs to this gateway. */
     public double getOwnShare() {
-        return ownShare;
+        return peers.getStanding().ownShare();
     }
 
     public int getAggregatedModelCount() {
-        return aggregatedModels.size();
+        return (int) activeProtocols.stream()
+                .filter(protocol ->
+                        protocol.getRole() == QuotaRole.AGGREGATOR || protocol.getRole() == QuotaRole.CLOSING)
+                .count();
     }
 
     public long getSentEntryCount() {
-        return sentEntryCount;
+        return peers.getSentEntryCount();
     }
 
     /** Returns how many inference requests have waited for an aggregator. */
     public long getWaitedRequestCount() {
-        return waitedRequestCount;
+        return peers.getWaitedRequestCount();
+    }
+
+    /** Returns null for an unknown model. */
+    @Nullable
+    QuotaRole findRole(String modelName) {
+        ModelQuota model = models.get(modelName);
+        return model == null ? null : model.getProtocol().getRole();
     }
 
     public void startDrain() {
         draining = true;
-        List.copyOf(aggregatedModels).forEach(this::maintainAggregate);
+        maintainLoans(expireShares());
     }
 
     /** {@code fillNewModels} says that no earlier incarnation knew the new models, so their buckets may start full. */
@@ -150,19 +143,21 @@ public final class QuotaManager {
         if (shares.updateTargets(policy, fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
-        List<ModelQuota> removed = models.values().stream()
-                .filter(model -> snapshot.findModel(model.getName()) == null)
-                .toList();
-        for (ModelQuota model : removed) {
-            models.remove(model.getName());
-            aggregatedModels.remove(model);
-            lentModels.remove(model);
-            model.close();
+        for (String name : List.copyOf(models.keySet())) {
+            if (snapshot.findModel(name) == null) {
+                QuotaProtocol protocol =
+                        Objects.requireNonNull(models.remove(name)).getProtocol();
+                activeProtocols.remove(protocol);
+                protocol.close();
+            }
         }
         for (ModelPolicy modelPolicy : policy.getModelsList()) {
             ModelQuota model = models.get(modelPolicy.getName());
             if (model == null) {
-                models.put(modelPolicy.getName(), new ModelQuota(this, modelPolicy, fillNewModels, nowNanos));
+                ModelShare share = new ModelShare(peers, modelPolicy, nowNanos);
+                share.getBucket().addTokens(fillNewModels ? share.getBurst() : 0, nowNanos);
+                QuotaProtocol protocol = new QuotaProtocol(peers, share, activeProtocols::add);
+                models.put(modelPolicy.getName(), new ModelQuota(peers, share, protocol, nowNanos));
             } else {
                 model.setPolicy(modelPolicy, nowNanos);
             }
@@ -182,20 +177,18 @@ public final class QuotaManager {
      */
     public long expireShares() {
         long nowNanos = clock.getNanos();
-        // Requests and messages may be handled before the first tick after a pause.
-        if (nowNanos - lastTickNanos > PAUSE_NANOS) {
-            startBacklog(nowNanos);
-        }
+        detectPause(nowNanos);
         if (nowNanos >= nextExpiryNanos) {
             expireSessions(nowNanos);
         }
         if (sessions.isEmpty()) {
-            rejoinUntilNanos = nowNanos + REJOIN_TIMEOUT_NANOS;
+            rejoinUntilNanos = nowNanos + THRESHOLDS.recoveryNanos();
         }
         if (active != (nowNanos >= shareStartNanos && nowNanos < leaseExpiryNanos.getAsLong())) {
             active = !active;
             applyShares(nowNanos);
         }
+        updateStanding(nowNanos);
         return nowNanos;
     }
 
@@ -205,20 +198,24 @@ public final class QuotaManager {
         if (shares.raiseShares(nowNanos)) {
             applyShares(nowNanos);
         }
-        double reachableShare = ownShare;
+        double reachableShare = getOwnShare();
         maxRoundTripNanos = 0;
         for (PeerSession session : sessions.values()) {
             maxRoundTripNanos = Math.max(maxRoundTripNanos, session.roundTripNanos);
-            reachableShare += nowNanos - session.lastHeardNanos < STALL_NANOS ? session.share : 0;
+            reachableShare += nowNanos - session.lastHeardNanos < 2 * THRESHOLDS.tickNanos() ? session.share : 0;
         }
-        if (reachableShare < 0.999 || nowNanos - lastTickNanos > STALL_NANOS) {
-            markDegraded(nowNanos);
+        if (reachableShare < 1 - TokenBucket.EPSILON) {
+            peers.markDegraded(nowNanos);
         } else {
             rejoinUntilNanos = 0;
         }
-        lastTickNanos = nowNanos;
-        aggregatedModels.removeIf(model -> !model.maintainAggregate(nowNanos));
-        lentModels.removeIf(model -> !model.maintainLoan(nowNanos));
+        updateStanding(nowNanos);
+        maintainLoans(nowNanos);
+    }
+
+    private void maintainLoans(long nowNanos) {
+        List.copyOf(activeProtocols).forEach(protocol -> protocol.maintainLoans(nowNanos));
+        activeProtocols.removeIf(protocol -> protocol.getRole() == QuotaRole.LOCAL);
     }
 
     public void onPeerRestarted(String peerId) {
@@ -233,10 +230,10 @@ public final class QuotaManager {
     /** Receives the messages of one incarnation in order; {@code echoNanos} is this gateway's clock in the message. */
     public void onPeerMessage(String peerId, long peerClockNanos, long echoNanos, QuotaBatch batch) {
         long nowNanos = expireShares();
-        if (nowNanos - echoNanos >= QuotaTiming.LOAN_NANOS) {
+        if (nowNanos - echoNanos >= THRESHOLDS.loanNanos()) {
             return;
         }
-        PeerSession session = sessions.computeIfAbsent(peerId, id -> new PeerSession(id, createId()));
+        PeerSession session = sessions.computeIfAbsent(peerId, id -> new PeerSession(id, peers.createId()));
         session.lastHeardNanos = nowNanos;
         session.peerClockNanos = peerClockNanos;
         session.canAggregate = batch.getCanAggregate();
@@ -247,19 +244,20 @@ public final class QuotaManager {
             session.peerSessionId = batch.getSessionId();
             dropLoans(session, nowNanos);
         }
-        session.loanExpiryNanos = batch.getLoanStartNanos() + QuotaTiming.LOAN_NANOS;
+        session.loanExpiryNanos = batch.getLoanStartNanos() + THRESHOLDS.loanNanos();
         updatePeerShare(session, nowNanos);
         for (QuotaEntry entry : batch.getEntriesList()) {
             ModelQuota model = models.get(entry.getModel());
             if (model != null) {
-                model.onEntry(session, entry, nowNanos);
+                model.getProtocol().onEntry(session, entry, nowNanos);
             }
         }
     }
 
     /** Returns the quota part of the next message to {@code peerId}. */
     public QuotaBatch takeBatch(String peerId) {
-        QuotaBatch.Builder batch = QuotaBatch.newBuilder().setCanAggregate(canAggregate());
+        QuotaBatch.Builder batch =
+                QuotaBatch.newBuilder().setCanAggregate(peers.getStanding().canAggregate());
         PeerSession session = sessions.get(peerId);
         if (session != null) {
             batch.setSessionId(session.sessionId)
@@ -271,11 +269,19 @@ public final class QuotaManager {
         return batch.build();
     }
 
-    private void startBacklog(long nowNanos) {
-        if (nowNanos >= backlogUntilNanos) {
-            models.values().forEach(model -> model.onResumed(lastTickNanos));
+    /** During a pause, tokens overflow unused. Only a long one leaves a backlog: an overloaded gateway has short ones. */
+    private void detectPause(long nowNanos) {
+        long pauseNanos = runClock.getPausedNanos() - pausedNanos;
+        if (pauseNanos == 0) {
+            return;
         }
-        backlogUntilNanos = nowNanos + BACKLOG_NANOS;
+        pausedNanos += pauseNanos;
+        peers.markDegraded(nowNanos);
+        long gapNanos = pauseNanos + 2 * THRESHOLDS.tickNanos();
+        if (gapNanos > THRESHOLDS.recoveryNanos()) {
+            backlogUntilNanos = nowNanos + THRESHOLDS.recoveryNanos();
+            models.values().forEach(model -> model.limitBacklog(nowNanos - gapNanos, nowNanos, backlogUntilNanos));
+        }
     }
 
     private void expireSessions(long nowNanos) {
@@ -290,145 +296,52 @@ public final class QuotaManager {
             }
         }
         if (expired) {
-            aggregatedModels.forEach(model -> model.updateShare(nowNanos));
+            activeProtocols.forEach(protocol -> protocol.updateShare(nowNanos));
         }
         restartedSessions.removeIf(session -> expireSession(session, nowNanos));
         sessions.values().removeIf(session -> expireSession(session, nowNanos));
     }
 
     private boolean expireSession(PeerSession session, long nowNanos) {
-        if (nowNanos < session.lastHeardNanos + QuotaTiming.RECLAIM_NANOS) {
+        if (nowNanos < session.lastHeardNanos + THRESHOLDS.getReclaimNanos()) {
             updatePeerShare(session, nowNanos);
             return false;
         }
         session.detached = true;
         dropLoans(session, nowNanos);
-        lentModels.forEach(model -> model.reclaimShare(session, nowNanos));
+        activeProtocols.forEach(protocol -> protocol.reclaimShare(session, nowNanos));
         return true;
     }
 
     private void dropLoans(PeerSession lender, long nowNanos) {
-        aggregatedModels.forEach(model -> model.dropLoan(lender, nowNanos));
+        activeProtocols.forEach(protocol -> protocol.dropLoan(lender, nowNanos));
     }
 
     private void updatePeerShare(PeerSession session, long nowNanos) {
         boolean loanValid = nowNanos < session.loanExpiryNanos;
         nextExpiryNanos = Math.min(
                 nextExpiryNanos,
-                loanValid ? session.loanExpiryNanos : session.lastHeardNanos + QuotaTiming.RECLAIM_NANOS);
+                loanValid ? session.loanExpiryNanos : session.lastHeardNanos + THRESHOLDS.getReclaimNanos());
         double share = active && loanValid ? shares.getShare(session.gatewayId) : 0;
         if (share != session.share) {
             session.share = share;
-            aggregatedModels.forEach(model -> model.updateShare(nowNanos));
+            activeProtocols.forEach(protocol -> protocol.updateShare(nowNanos));
         }
     }
 
     private void applyShares(long nowNanos) {
-        ownShare = active ? shares.getShare(gatewayId) : 0;
+        updateStanding(nowNanos);
         for (PeerSession session : sessions.values()) {
             session.share = active && nowNanos < session.loanExpiryNanos ? shares.getShare(session.gatewayId) : 0;
         }
-        models.values().forEach(model -> model.updateShare(nowNanos));
+        models.values().forEach(model -> model.getProtocol().updateShare(nowNanos));
     }
 
-    Scheduler getClock() {
-        return clock;
-    }
-
-    String getGatewayId() {
-        return gatewayId;
-    }
-
-    Collection<PeerSession> getSessions() {
-        return sessions.values();
-    }
-
-    boolean isLargePool() {
-        return sessions.size() > MAX_PEERS_OF_SMALL_POOL;
-    }
-
-    long getMaxRoundTripNanos() {
-        return maxRoundTripNanos;
-    }
-
-    long createId() {
-        return ++lastId;
-    }
-
-    boolean canLend(long nowNanos) {
-        return nowNanos >= shareStartNanos;
-    }
-
-    boolean canAggregate() {
-        return active && !draining && clock.getNanos() >= rejoinUntilNanos;
-    }
-
-    /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
-    boolean isDegraded(long nowNanos) {
-        return nowNanos < degradedUntilNanos || nowNanos - lastTickNanos > STALL_NANOS;
-    }
-
-    void markDegraded(long nowNanos) {
-        degradedUntilNanos = nowNanos + RECOVERY_NANOS;
-    }
-
-    void addAggregatedModel(ModelQuota model) {
-        aggregatedModels.add(model);
-    }
-
-    void addLentModel(ModelQuota model) {
-        lentModels.add(model);
-    }
-
-    void maintainAggregate(ModelQuota model) {
-        if (aggregatedModels.contains(model) && !model.maintainAggregate(expireShares())) {
-            aggregatedModels.remove(model);
-        }
-    }
-
-    void countWaitedRequest() {
-        waitedRequestCount++;
-    }
-
-    /** Returns the gateway with the highest rendezvous hash for the model; null stands for this one. */
-    @Nullable
-    PeerSession selectArbiter(String modelName, long nowNanos) {
-        PeerSession best = null;
-        long bestRank = canAggregate() ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
-        for (PeerSession session : sessions.values()) {
-            long rank = computeRank(modelName, session.gatewayId);
-            if (rank > bestRank && session.canAggregate && session.isInContact(nowNanos)) {
-                best = session;
-                bestRank = rank;
-            }
-        }
-        return best;
-    }
-
-    static long computeRank(String modelName, String gatewayId) {
-        long value = (((long) modelName.hashCode() << 32) + gatewayId.hashCode()) * 0x9E3779B97F4A7C15L;
-        return (value ^ (value >>> 31)) * 0xBF58476D1CE4E5B9L;
-    }
-
-    /** Queues {@code entry}; the entries of one event leave in one message per peer. */
-    void sendEntry(PeerSession session, QuotaEntry.Builder entry) {
-        if (session.detached) {
-            return;
-        }
-        sentEntryCount++;
-        session.outbox.add(entry.build());
-        if (unflushedSessions.isEmpty()) {
-            clock.schedule(0, this::flushEntries);
-        }
-        unflushedSessions.add(session);
-    }
-
-    private void flushEntries() {
-        for (PeerSession session : unflushedSessions) {
-            if (!session.detached && !session.outbox.isEmpty()) {
-                sender.accept(session.gatewayId);
-            }
-        }
-        unflushedSessions.clear();
+    private void updateStanding(long nowNanos) {
+        peers.setStanding(new PeerGroup.Standing(
+                active ? shares.getShare(gatewayId) : 0,
+                nowNanos >= shareStartNanos,
+                active && !draining && nowNanos >= rejoinUntilNanos,
+                maxRoundTripNanos));
     }
 }

@@ -1,280 +1,263 @@
 package com.dinvale.modelpool.core.quota;
 
-import com.dinvale.modelpool.api.proto.*;
-import java.util.*;
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+import com.dinvale.modelpool.api.proto.QuotaPressure;
+import com.dinvale.modelpool.api.proto.ShareTransfer;
+import com.dinvale.modelpool.api.proto.TokenReply;
+import com.dinvale.modelpool.api.proto.TokenRequest;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The aggregator's side of one model: the shares that it has borrowed, and the tokens that it has granted from them. */
+/**
+ * The aggregator's side of one model: how much it borrows, and the tokens that it grants.
+ *
+ * <p>Each shortage asks the lenders for another half of their shares, as far as they can spare it, and then for all that
+ * they cannot be sure to spend. That makes the quota exact, but makes the lenders depend on this gateway, so it lasts only
+ * while the demand is near the quota, and for {@code burst / rate} after the whole bucket was short.
+ */
 final class ShareAggregate {
-    private static final long COLLECTION_TIMEOUT_NANOS = 40_000_000;
-
-    /** While the aggregator's own clients take every token, a gateway with its own share asks only this often. */
-    private static final long DEPLETED_BACKOFF_NANOS = 50_000_000;
-
-    /** The tokens of one requester. */
+    /** The tokens of one lender. */
     private static final class Account {
-        /** Granted and not known to be spent. They count against the bucket's capacity. */
         int escrowCount;
-
         long escrowExpiryNanos;
 
-        /** A request that arrives before this time was sent before the requester got a part of its loan back. */
-        long returnInFlightUntilNanos;
-
+        /** Waits for the shares that are being collected. */
         @Nullable
         TokenRequest deferredRequest;
     }
 
-    private final QuotaManager manager;
-    private final ModelQuota model;
+    private final PeerGroup peers;
+    private final ModelShare share;
     private final TokenBucket bucket;
     private final BorrowedShares loans;
-    private final PressureController pressure;
-    private final OverloadDetector overload;
+    private final LongConsumer localWaiters;
     private final Map<PeerSession, Account> accounts = new LinkedHashMap<>();
-    private final Account localAccount = new Account();
-    private int escrowCount;
+
+    /** The requests that this bucket has decided, local and remote. */
+    private final DemandMeter demand = new DemandMeter();
+
     private boolean collecting;
     private boolean closing;
-    private boolean hasPartialLoans;
-    private long lastLocalRefusalNanos;
+    private long roundStartNanos;
+    private long holdUntilNanos;
+    private long lastNeededNanos;
+    private long overloadedUntilNanos;
 
-    ShareAggregate(QuotaManager manager, ModelQuota model, TokenBucket bucket, long nowNanos) {
-        this.manager = manager;
-        this.model = model;
-        this.bucket = bucket;
-        overload = new OverloadDetector(bucket);
-        loans = new BorrowedShares(manager, model, bucket);
-        pressure = new PressureController(manager, model, bucket, loans, nowNanos);
+    /** {@code localWaiters} is called with the time whenever shares have arrived, or the wait for them has ended. */
+    ShareAggregate(PeerGroup peers, ModelShare share, LongConsumer localWaiters, long nowNanos) {
+        this.peers = peers;
+        this.share = share;
+        this.localWaiters = localWaiters;
+        bucket = share.getBucket();
+        loans = new BorrowedShares(peers, share);
+        lastNeededNanos = nowNanos;
+        demand.setPolicy(share.getPolicy());
+        demand.recordRequests((int) share.getLocalDemand().getLevel(nowNanos), nowNanos);
     }
 
-    long getAggregateId() {
-        return loans.getRequest().getAggregateId();
-    }
-
-    int getEscrowCount() {
-        return escrowCount;
-    }
-
-    double getBorrowedShare() {
-        return loans.getShare();
+    BorrowedShares getLoans() {
+        return loans;
     }
 
     /** Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. */
     boolean hasAllShares() {
-        return pressure.isRaised() && !collecting && !closing;
+        return loans.isPressureHigh() && !collecting;
     }
 
-    /** Under sustained overload the aggregator's own clients would get every token, unless the others keep a share. */
-    boolean servesLocalRequestsFirst() {
-        return !overload.isOverloaded() || hasPartialLoans;
-    }
-
-    /** Stops granting. The shares go back as soon as the granted tokens are accounted for. */
-    private void startClosing() {
-        closing = true;
-        if (escrowCount == 0) {
-            manager.getClock().schedule(0, () -> manager.maintainAggregate(model));
+    /** Counts requests that the bucket has decided, and borrows more if they leave it short. */
+    void recordDemand(int requestCount, long nowNanos) {
+        demand.recordRequests(requestCount, nowNanos);
+        if (share.isShort(nowNanos) && !isAwaitingLenders(nowNanos)) {
+            collectShares(false, nowNanos);
         }
     }
 
-    void onRivalAggregator(boolean hasHigherRank, long nowNanos) {
-        if (hasHigherRank) {
-            startClosing();
-            finishCollection(nowNanos);
-        } else {
-            loans.discardAnswers();
-        }
+    /** The bucket then understates what is spare. The wait is limited, because a peer that lends to a rival never answers. */
+    private boolean isAwaitingLenders(long nowNanos) {
+        return nowNanos - roundStartNanos < THRESHOLDS.contactNanos() && !loans.isAnswered(nowNanos);
     }
 
-    boolean removeLender(PeerSession lender) {
-        return loans.removeLender(lender);
-    }
-
-    /** Requests more shares. Until they arrive, token requests that the bucket cannot cover are deferred. */
+    /** Requests more shares; if {@code exhausted}, all of them. Token requests are deferred until they arrive. */
     void collectShares(boolean exhausted, long nowNanos) {
-        if (pressure.isRaised() || closing || (collecting && !exhausted)) {
+        lastNeededNanos = nowNanos;
+        if (loans.isPressureHigh()) {
+            // A shortage during a fault comes from a backlog or from lost tokens. It does not recur, and a fault may.
+            if (!collecting && !peers.isDegraded(nowNanos)) {
+                holdUntilNanos = nowNanos + share.getRefillNanos();
+            }
             return;
         }
+        int units = loans.getRequest().getMaxUnits();
+        if (exhausted || units == ShareLoan.WHOLE_UNITS) {
+            holdUntilNanos = nowNanos;
+            loans.startRound(QuotaPressure.QUOTA_PRESSURE_HIGH, ShareLoan.WHOLE_UNITS, nowNanos);
+        } else {
+            holdUntilNanos = nowNanos + share.getRefillNanos();
+            loans.startRound(QuotaPressure.QUOTA_PRESSURE_LOW, units + ShareLoan.WHOLE_UNITS / 2, nowNanos);
+        }
         collecting = true;
-        manager.getClock()
-                .schedule(pressure.raisePressure(exhausted, nowNanos), () -> manager.maintainAggregate(model));
+        roundStartNanos = nowNanos;
         long round = loans.getRequest().getRound();
-        manager.getClock().schedule(COLLECTION_TIMEOUT_NANOS + manager.getMaxRoundTripNanos(), () -> {
-            if (collecting && round == loans.getRequest().getRound()) {
-                finishCollection(manager.expireShares());
+        peers.schedule(THRESHOLDS.waitTimeoutNanos() / 2 + peers.getStanding().maxRoundTripNanos(), timeNanos -> {
+            if (!closing && round == loans.getRequest().getRound()) {
+                collecting = false;
+                answerDeferredRequests(timeNanos);
+                adjustLoans(timeNanos);
             }
         });
     }
 
     void onOffer(PeerSession lender, ShareTransfer offer, long nowNanos) {
-        int previousUnits = loans.getUnits(lender);
-        loans.onOffer(lender, offer, escrowCount, nowNanos);
-        if (loans.getUnits(lender) < previousUnits && !pressure.isRaised()) {
-            getAccount(lender).returnInFlightUntilNanos = nowNanos + lender.roundTripNanos * 5 / 4;
-        }
-        hasPartialLoans = loans.hasPartialLoans();
-        if (collecting && loans.isAnswered(nowNanos)) {
-            finishCollection(nowNanos);
-        } else if (collecting) {
+        loans.onOffer(lender, offer, nowNanos);
+        if (collecting) {
+            collecting = !loans.isAnswered(nowNanos);
             answerDeferredRequests(nowNanos);
         }
     }
 
-    private void finishCollection(long nowNanos) {
-        collecting = false;
-        answerDeferredRequests(nowNanos);
-    }
-
     private void answerDeferredRequests(long nowNanos) {
-        answerDeferredRequest(null, localAccount, nowNanos);
-        accounts.forEach((peer, account) -> answerDeferredRequest(peer, account, nowNanos));
+        localWaiters.accept(nowNanos);
+        accounts.forEach((peer, account) -> {
+            if (account.deferredRequest != null) {
+                grantTokens(peer, account.deferredRequest, nowNanos);
+            }
+        });
     }
 
-    private void answerDeferredRequest(@Nullable PeerSession peer, Account account, long nowNanos) {
-        TokenRequest request = account.deferredRequest;
-        if (request != null) {
-            onTokenRequest(peer, request, nowNanos);
-        }
-    }
-
-    private Account getAccount(@Nullable PeerSession peer) {
-        return peer == null ? localAccount : accounts.computeIfAbsent(peer, _ -> new Account());
-    }
-
-    void onTokenRequest(@Nullable PeerSession peer, TokenRequest request, long nowNanos) {
-        Account account = getAccount(peer);
+    void grantTokens(PeerSession peer, TokenRequest request, long nowNanos) {
+        Account account = accounts.computeIfAbsent(peer, _ -> new Account());
         account.deferredRequest = null;
-        boolean askAgain = closing || nowNanos < account.returnInFlightUntilNanos;
-        if (!askAgain && request.getWaitingCount() + request.getDebtCount() > Math.max(0, bucket.getTokens(nowNanos))) {
+        if (request.getWaitingCount() + request.getDebtCount() > Math.max(0, bucket.getTokens(nowNanos))) {
             collectShares(true, nowNanos);
             if (collecting) {
                 account.deferredRequest = request;
                 return;
             }
         }
-        int heldCount = Math.min(request.getHeldCount(), account.escrowCount);
-        int refundCount = Math.min(request.getRefundCount(), account.escrowCount - heldCount);
-        setEscrow(account, heldCount, nowNanos);
-        double maxDebt = bucket.getTokens(nowNanos)
-                + Math.max(model.getBurst(), model.getPolicy().getQuotaRate());
-        bucket.addTokens(refundCount - Math.min(request.getDebtCount(), maxDebt), nowNanos);
-        if (closing) {
-            startClosing();
-        }
+        int heldCount = settleAccount(account, request, nowNanos);
         if (request.getRequestId() == 0) {
             return;
         }
-        if (askAgain) {
-            model.sendReply(
-                    peer,
-                    TokenReply.newBuilder()
-                            .setRequestId(request.getRequestId())
-                            .setExpiredCount(request.getHeldCount())
-                            .setClosing(true)
-                            .build(),
-                    nowNanos);
-            return;
-        }
-
-        int grantedCount = bucket.takeTokens(request.getWaitingCount(), nowNanos);
-        grantedCount +=
-                bucket.takeTokens(Math.min(request.getPrefetchCount(), getPrefetchLimit(peer, nowNanos)), nowNanos);
+        int requestedCount = request.getWaitingCount() + request.getPrefetchCount();
+        int grantedCount = bucket.takeTokens(requestedCount, nowNanos);
         setEscrow(account, heldCount + grantedCount, nowNanos);
-        account.escrowExpiryNanos = nowNanos + QuotaTiming.ESCROW_NANOS;
+        account.escrowExpiryNanos = nowNanos + THRESHOLDS.getEscrowNanos();
+        lastNeededNanos = nowNanos;
+        recordDemand(Math.max(0, grantedCount - request.getRefundCount()) + request.getDebtCount(), nowNanos);
 
-        boolean inDebt = bucket.getTokens(nowNanos) < 0;
-        // Prefetched tokens count as demand when they are granted, so those that come back unspent are subtracted.
-        pressure.recordDemand(
-                Math.max(0, grantedCount - refundCount) + request.getDebtCount(),
-                peer != null,
-                hasAllShares(),
-                nowNanos);
-        recordDecisions(
+        long emptyNanos = hasAllShares() ? bucket.getEmptyNanos(nowNanos) : 0;
+        if (emptyNanos > 0 && (grantedCount < requestedCount || bucket.getTokens(nowNanos) < 0)) {
+            // The tokens that accrue meanwhile stay in the bucket, so this saves messages and loses none.
+            long backoffNanos = (long) (THRESHOLDS.backoffFraction() * share.getRefillNanos());
+            emptyNanos = Math.max(emptyNanos, backoffNanos);
+            overloadedUntilNanos = nowNanos + Math.min(backoffNanos, THRESHOLDS.tickNanos());
+        }
+        sendReply(
                 peer,
-                grantedCount + (inDebt ? 0 : request.getDebtCount()),
-                Math.max(0, request.getWaitingCount() - grantedCount)
-                        + request.getRefusedCount()
-                        + (inDebt ? request.getDebtCount() : 0),
-                nowNanos);
-        model.sendReply(
-                peer,
+                request,
                 TokenReply.newBuilder()
-                        .setRequestId(request.getRequestId())
                         .setGrantedCount(grantedCount)
                         .setExpiredCount(request.getHeldCount() - heldCount)
-                        .setEmptyNanos(getEmptyNanos(nowNanos))
-                        .setOverloaded(overload.isOverloaded())
-                        .build(),
-                nowNanos);
+                        .setEmptyNanos(emptyNanos)
+                        .setOverloaded(nowNanos < overloadedUntilNanos));
     }
 
-    /** Returns the time for which a requester refuses without asking: 0 while more shares can be borrowed. */
-    private long getEmptyNanos(long nowNanos) {
-        if (!hasAllShares()) {
-            return 0;
+    /** The answer of a closing aggregate: the peer drops the tokens that it holds, and asks again. */
+    void recallTokens(PeerSession peer, TokenRequest request, long nowNanos) {
+        Account account = accounts.computeIfAbsent(peer, _ -> new Account());
+        account.deferredRequest = null;
+        int _ = settleAccount(account, request, nowNanos);
+        if (request.getRequestId() != 0) {
+            sendReply(
+                    peer,
+                    request,
+                    TokenReply.newBuilder()
+                            .setExpiredCount(request.getHeldCount())
+                            .setClosing(true));
         }
-        boolean takenLocally = hasPartialLoans && nowNanos - lastLocalRefusalNanos < DEPLETED_BACKOFF_NANOS;
-        return Math.max(bucket.getEmptyNanos(nowNanos), takenLocally ? DEPLETED_BACKOFF_NANOS : 0);
     }
 
-    /**
-     * Under overload, requesters get equal parts. Otherwise half of the bucket is kept for requests that wait, unless the
-     * requester is too distant for that.
-     */
-    private int getPrefetchLimit(@Nullable PeerSession peer, long nowNanos) {
-        double tokens = bucket.getTokens(nowNanos);
-        if (peer != null && peer.isDistant()) {
-            return (int) tokens;
-        }
-        double surplus = tokens - model.getBurst() * model.getShare() / 2;
-        return (int)
-                (overload.isOverloaded()
-                        ? Math.max(surplus, Math.ceil(tokens / overload.getRequesterCount()))
-                        : surplus / (2 * overload.getRequesterCount()));
+    /** Ends the collection, and recalls the requests that wait for it. */
+    void startClosing(long nowNanos) {
+        closing = true;
+        collecting = false;
+        accounts.forEach((peer, account) -> {
+            if (account.deferredRequest != null) {
+                recallTokens(peer, account.deferredRequest, nowNanos);
+            }
+        });
+    }
+
+    /** Applies the refund and the debt of {@code request}, and returns how many tokens the peer may go on holding. */
+    private int settleAccount(Account account, TokenRequest request, long nowNanos) {
+        int heldCount = Math.min(request.getHeldCount(), account.escrowCount);
+        int refundCount = Math.min(request.getRefundCount(), account.escrowCount - heldCount);
+        setEscrow(account, heldCount, nowNanos);
+        bucket.addTokens(refundCount, nowNanos);
+        share.chargeDebt(request.getDebtCount(), nowNanos);
+        return heldCount;
     }
 
     private void setEscrow(Account account, int count, long nowNanos) {
-        if (count != account.escrowCount) {
-            escrowCount += count - account.escrowCount;
-            account.escrowCount = count;
-            model.updateCapacity(nowNanos);
+        share.addEscrow(count - account.escrowCount, nowNanos);
+        account.escrowCount = count;
+    }
+
+    private void sendReply(PeerSession peer, TokenRequest request, TokenReply.Builder reply) {
+        share.sendEntry(peer, QuotaEntry.newBuilder().setTokenReply(reply.setRequestId(request.getRequestId())));
+    }
+
+    void expireEscrow(long nowNanos) {
+        for (Account account : accounts.values()) {
+            if (nowNanos >= account.escrowExpiryNanos) {
+                setEscrow(account, 0, nowNanos);
+            }
         }
-    }
-
-    void recordLocalRequest(boolean granted, long nowNanos) {
-        pressure.recordDemand(1, false, hasAllShares(), nowNanos);
-        lastLocalRefusalNanos = granted ? lastLocalRefusalNanos : nowNanos;
-        recordDecisions(null, granted ? 1 : 0, granted ? 0 : 1, nowNanos);
-    }
-
-    private void recordDecisions(@Nullable PeerSession peer, int grantedCount, int refusedCount, long nowNanos) {
-        overload.recordDecisions(
-                peer == null ? manager.getGatewayId() : peer.gatewayId, grantedCount, refusedCount, nowNanos);
-        if (pressure.isShort(nowNanos) && !pressure.isAwaitingLenders(nowNanos)) {
-            collectShares(false, nowNanos);
-        }
-    }
-
-    /** Expires escrow, adjusts the loans and ends them when due. Returns false after that. */
-    boolean maintainLoans(long nowNanos) {
-        expireEscrow(localAccount, nowNanos);
-        accounts.values().forEach(account -> expireEscrow(account, nowNanos));
         accounts.entrySet().removeIf(entry -> entry.getKey().detached && entry.getValue().escrowCount == 0);
-        closing |= !manager.canAggregate() || (escrowCount == 0 && pressure.isIdle(nowNanos));
-        if (!closing && !collecting) {
-            pressure.updatePressure(nowNanos);
-        }
-        if (closing && escrowCount == 0 && !collecting) {
-            loans.returnShares(nowNanos);
-            return false;
-        }
-        return true;
     }
 
-    private void expireEscrow(Account account, long nowNanos) {
-        if (nowNanos >= account.escrowExpiryNanos) {
-            setEscrow(account, 0, nowNanos);
+    /** After the hold time, borrows only what covers the demand with headroom. Repeats unanswered requests. */
+    void adjustLoans(long nowNanos) {
+        demand.setPolicy(share.getPolicy());
+        boolean held = nowNanos < holdUntilNanos
+                || collecting
+                || isAwaitingLenders(nowNanos)
+                || (loans.isPressureHigh() && needsAllShares(nowNanos));
+        int units = computeNeededUnits(nowNanos);
+        if (!held && (loans.isPressureHigh() || units != loans.getRequest().getMaxUnits())) {
+            loans.startRound(QuotaPressure.QUOTA_PRESSURE_LOW, units, nowNanos);
+        } else {
+            loans.sendRequests(nowNanos);
         }
+        if (!held && units > 0) {
+            lastNeededNanos = nowNanos;
+        }
+    }
+
+    /** Whether the shares could not cover every gateway's demand with headroom. What the lenders keep stands for theirs. */
+    private boolean needsAllShares(long nowNanos) {
+        double utilization = (demand.getLevel(nowNanos) - 1) / share.getBurst() + 1 - share.getFraction();
+        return utilization * THRESHOLDS.headroomFactor() > 1 || share.isShort(nowNanos) || share.getOwnCapacity() < 1;
+    }
+
+    /** Returns the part of each peer's share that covers the demand with headroom, rounded up to a step. */
+    private int computeNeededUnits(long nowNanos) {
+        double missingCapacity = demand.getCapacityWithHeadroom(nowNanos) - share.getOwnCapacity();
+        double fraction = missingCapacity / Math.max(Double.MIN_NORMAL, share.getBurst() - share.getOwnCapacity());
+        return (int) Math.clamp(
+                Math.ceil(fraction * ShareLoan.WHOLE_UNITS / ShareLoan.STEP_UNITS) * ShareLoan.STEP_UNITS,
+                0,
+                ShareLoan.WHOLE_UNITS);
+    }
+
+    /** Whether the gateways' own shares have sufficed for a while. */
+    boolean isIdle(long nowNanos) {
+        return nowNanos - lastNeededNanos > 2 * THRESHOLDS.demandWindowNanos()
+                && nowNanos >= holdUntilNanos
+                && !share.isShort(nowNanos);
     }
 }

@@ -1,24 +1,24 @@
 package com.dinvale.modelpool.core.quota;
 
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.proto.*;
 
 /**
  * The lender's side of one model: the part of its share that an aggregator may use, which follows the local demand. The
- * lender stops using added units before it offers them, and uses returned units only after the aggregator's receipt.
+ * lender stops using added units before it offers them, and uses returned units only after the aggregator's acknowledgement.
  */
 final class ShareLoan {
     static final int WHOLE_UNITS = 1024;
 
     /** Smaller changes are not worth their messages. */
-    private static final int MIN_CHANGE_UNITS = WHOLE_UNITS / 16;
+    static final int STEP_UNITS = WHOLE_UNITS / 16;
 
-    /** A smaller bucket overflows by chance, even if the demand exceeds its rate. */
-    private static final double MIN_KEPT_CAPACITY = 8;
-
-    final PeerSession aggregator;
-    private final QuotaManager manager;
-    private final ModelQuota model;
+    private final PeerGroup peers;
+    private final ModelShare share;
     private final TokenBucket bucket;
+    private final PeerSession aggregator;
+    private final TokenBorrower borrower;
     private ShareRequest request;
 
     /** The most that the aggregator may be using. */
@@ -28,21 +28,36 @@ final class ShareLoan {
     private long offerId;
     private boolean confirmed;
 
-    ShareLoan(
-            QuotaManager manager, ModelQuota model, TokenBucket bucket, PeerSession aggregator, ShareRequest request) {
-        this.manager = manager;
-        this.model = model;
-        this.bucket = bucket;
+    ShareLoan(PeerGroup peers, ModelShare share, PeerSession aggregator, ShareRequest request, long nowNanos) {
+        this.peers = peers;
+        this.share = share;
         this.aggregator = aggregator;
         this.request = request;
+        bucket = share.getBucket();
+        borrower = new TokenBorrower(peers, share, aggregator);
+        setLentUnits(0, nowNanos);
     }
 
-    long getAggregateId() {
-        return request.getAggregateId();
+    PeerSession getAggregator() {
+        return aggregator;
     }
 
-    double getLentFraction() {
-        return (double) lentUnits / WHOLE_UNITS;
+    TokenBorrower getBorrower() {
+        return borrower;
+    }
+
+    boolean belongsTo(PeerSession peer, long aggregateId) {
+        return aggregator.equals(peer) && request.getAggregateId() == aggregateId;
+    }
+
+    /** Whether the aggregator holds nothing of this gateway's share, so that another can replace it at once. */
+    boolean isEmpty() {
+        return lentUnits == 0;
+    }
+
+    private void setLentUnits(int units, long nowNanos) {
+        lentUnits = units;
+        share.setLentFraction((double) units / WHOLE_UNITS, nowNanos);
     }
 
     void onRequest(ShareRequest newRequest, long nowNanos) {
@@ -51,23 +66,22 @@ final class ShareLoan {
         offerUnits(computeUnits(nowNanos), firstAnswer, nowNanos);
     }
 
-    void onReceipt(ShareReceipt receipt, long nowNanos) {
-        if (receipt.getClosed() || receipt.getOfferId() == offerId) {
-            int returnedUnits = lentUnits - (receipt.getClosed() ? 0 : offeredUnits);
-            lentUnits -= returnedUnits;
+    void onAck(ShareReceipt ack, long nowNanos) {
+        if (ack.getClosed() || ack.getOfferId() == offerId) {
+            int returnedUnits = lentUnits - (ack.getClosed() ? 0 : offeredUnits);
+            setLentUnits(lentUnits - returnedUnits, nowNanos);
             confirmed = true;
-            model.updateShare(nowNanos);
-            bucket.addTokens(Math.min(receipt.getTokens(), getShareCapacity() * returnedUnits / WHOLE_UNITS), nowNanos);
+            bucket.addTokens(Math.min(ack.getTokens(), share.getOwnCapacity() * returnedUnits / WHOLE_UNITS), nowNanos);
         }
     }
 
-    /** Follows the demand, and repeats an offer that has no receipt. */
+    /** Follows the demand, and repeats an offer that has no acknowledgement. */
     void adjustLoan(long nowNanos) {
         if (!aggregator.isInContact(nowNanos)) {
             return;
         }
         int units = computeUnits(nowNanos);
-        if (Math.abs(units - offeredUnits) >= MIN_CHANGE_UNITS || (units != offeredUnits && units % WHOLE_UNITS == 0)) {
+        if (Math.abs(units - offeredUnits) >= STEP_UNITS || (units != offeredUnits && units % WHOLE_UNITS == 0)) {
             offerUnits(units, false, nowNanos);
         } else if (!confirmed) {
             repeatOffer();
@@ -80,7 +94,7 @@ final class ShareLoan {
 
     private void offerUnits(int units, boolean firstAnswer, long nowNanos) {
         if (units != offeredUnits || offerId == 0) {
-            offerId = manager.createId();
+            offerId = peers.createId();
         }
         offeredUnits = units;
         confirmed = firstAnswer && units >= lentUnits;
@@ -88,14 +102,13 @@ final class ShareLoan {
         if (units > lentUnits) {
             tokens = Math.max(0, bucket.getTokens(nowNanos)) * (units - lentUnits) / (WHOLE_UNITS - lentUnits);
             bucket.addTokens(-tokens, nowNanos);
-            lentUnits = units;
-            model.updateShare(nowNanos);
+            setLentUnits(units, nowNanos);
         }
         sendOffer(tokens);
     }
 
     private void sendOffer(double tokens) {
-        model.sendEntry(
+        share.sendEntry(
                 aggregator,
                 QuotaEntry.newBuilder()
                         .setShareOffer(ShareTransfer.newBuilder()
@@ -103,62 +116,39 @@ final class ShareLoan {
                                 .setRound(request.getRound())
                                 .setOfferId(offerId)
                                 .setUnits(offeredUnits)
-                                .setNeedsReceipt(!confirmed)
+                                .setNeedsAck(!confirmed)
                                 .setTokens(tokens)));
     }
 
     private int computeUnits(long nowNanos) {
         double keptCapacity = computeKeptCapacity(nowNanos);
-        double keptFraction = keptCapacity < 1 || getShareCapacity() < 1 ? 0 : keptCapacity / getShareCapacity();
+        double keptFraction =
+                keptCapacity < 1 || share.getOwnCapacity() < 1 ? 0 : keptCapacity / share.getOwnCapacity();
         return Math.clamp((long) ((1 - keptFraction) * WHOLE_UNITS), 0, Math.min(request.getMaxUnits(), WHOLE_UNITS));
     }
 
+    /** Under high pressure, only a large and steady demand is sure to spend what is kept for it. */
     private double computeKeptCapacity(long nowNanos) {
-        DemandMeter demand = model.getLocalDemand();
-        double minimum = demand.getMinimum(nowNanos);
+        DemandMeter demand = share.getLocalDemand();
+        if (request.getPressureValue() < QuotaPressure.QUOTA_PRESSURE_HIGH_VALUE) {
+            return demand.getCapacityWithHeadroom(nowNanos);
+        }
         double level = demand.getLevel(nowNanos);
-        return switch (request.getPressure()) {
-            // The level lags behind a demand that has just begun.
-            case QUOTA_PRESSURE_MEDIUM -> Math.max(demand.getPeak(nowNanos), level > 2 * minimum ? 2 * level : 0);
-            case QUOTA_PRESSURE_HIGH -> {
-                // The next burst may come to another gateway. A large pool does not change loans for a short gap.
-                if (canWait() && !manager.isLargePool() && demand.hasBurstEnded(nowNanos)) {
-                    yield 0;
-                }
-                if (hasCostlyTokens() && Math.min(level / 2, getShareCapacity()) >= MIN_KEPT_CAPACITY) {
-                    yield level;
-                }
-                yield canWait() ? 0 : demand.getPeak(nowNanos);
-            }
-            case QUOTA_PRESSURE_DEPLETED -> {
-                boolean mayOverflow = !hasCostlyTokens()
-                        && (bucket.getTokens(nowNanos) > bucket.getCapacity() / 2
-                                || minimum < demand.getPeak(nowNanos) / 2);
-                yield canWait() && (Math.min(minimum, getShareCapacity()) < MIN_KEPT_CAPACITY || mayOverflow)
-                        ? 0
-                        : minimum;
-            }
-            default -> demand.getCapacityWithHeadroom(nowNanos);
-        };
+        if (Math.min(level / 2, share.getOwnCapacity()) >= THRESHOLDS.minKeptTokens()
+                && !(canWait() && demand.hasBurstEnded(nowNanos))) {
+            return level;
+        }
+        return canWait() ? 0 : demand.getPeak(nowNanos);
     }
 
     /** Whether a request without a token can wait for the aggregator's reply. A critical one does not need to. */
     private boolean canWait() {
-        return model.isCritical() || 2 * aggregator.roundTripNanos <= QuotaTiming.WAIT_TIMEOUT_NANOS;
+        return share.isCritical() || 2 * aggregator.roundTripNanos <= THRESHOLDS.waitTimeoutNanos();
     }
 
-    /** Whether tokens take so long, or so many gateways ask for them, that a share is worth a small loss of accuracy. */
-    private boolean hasCostlyTokens() {
-        return manager.isLargePool() || aggregator.isDistant();
-    }
-
-    /** Whether tokens are fetched before the local bucket is empty, which then covers the time that they take. */
-    boolean prefetchesEarly() {
-        return !canWait()
-                || (!model.isCritical() && aggregator.isDistant() && bucket.getCapacity() >= MIN_KEPT_CAPACITY);
-    }
-
-    private double getShareCapacity() {
-        return model.getBurst() * manager.getOwnShare();
+    /** If requests cannot wait, tokens are fetched while the local bucket still covers the time that they take. */
+    boolean shouldPrefetch(long nowNanos) {
+        double tokens = bucket.getTokens(nowNanos);
+        return canWait() ? tokens < 1 && borrower.isOverloaded(nowNanos) : tokens < 1 + bucket.getCapacity() / 2;
     }
 }

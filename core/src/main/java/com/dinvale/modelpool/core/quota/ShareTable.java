@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.quota;
 
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.proto.*;
 import java.util.*;
 
@@ -28,7 +30,7 @@ final class ShareTable {
         }
         targetShares = targets;
         shares = takeMinimum(shares, targets);
-        raiseNanos = nowNanos + QuotaTiming.ESCROW_NANOS;
+        raiseNanos = nowNanos + THRESHOLDS.getEscrowNanos();
         return true;
     }
 

@@ -5,13 +5,7 @@ final class TokenBucket {
     static final long MAX_WAIT_NANOS = 3_600_000_000_000L;
 
     /** Shares such as 1/3 do not add up to exactly 1 in floating point. */
-    private static final double EPSILON = 1e-9;
-
-    /** Poisson traffic far below the rate often takes this many tokens in a row. */
-    private static final double MAX_NOISE_TOKENS = 5;
-
-    /** A deficit that takes longer than this to refill is not ignored as noise. */
-    private static final long MAX_NOISE_NANOS = 500_000_000;
+    static final double EPSILON = 1e-9;
 
     private double ratePerNano;
     private double capacity;
@@ -38,17 +32,6 @@ final class TokenBucket {
 
     double getDeficit(long nowNanos) {
         return capacity - getTokens(nowNanos);
-    }
-
-    /** Whether the demand seems to exceed the rate. This is noticed early, because other buckets overflow meanwhile. */
-    boolean isShort(long nowNanos) {
-        return isShortBy(0.25, nowNanos);
-    }
-
-    /** Whether more than {@code fraction} of the capacity is missing, and more than chance explains. */
-    boolean isShortBy(double fraction, long nowNanos) {
-        double noiseTokens = Math.min(MAX_NOISE_TOKENS, ratePerNano * MAX_NOISE_NANOS);
-        return getDeficit(nowNanos) > Math.max(noiseTokens, capacity * fraction + 1);
     }
 
     /** Takes up to {@code count} whole tokens, and returns how many it took. */

@@ -1,0 +1,115 @@
+package com.dinvale.modelpool.core.quota;
+
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+
+/** The part of one model's quota that a gateway holds: its own share, less what is lent, plus what is borrowed. */
+final class ModelShare {
+    private final PeerGroup peers;
+    private final TokenBucket bucket = new TokenBucket();
+    private final DemandMeter localDemand = new DemandMeter();
+    private ModelPolicy policy;
+    private double lentFraction;
+    private double borrowedShare;
+
+    /** Tokens that were granted to peers and are not known to be spent. They count against the bucket's capacity. */
+    private int escrowCount;
+
+    ModelShare(PeerGroup peers, ModelPolicy policy, long nowNanos) {
+        this.peers = peers;
+        this.policy = policy;
+        setPolicy(policy, nowNanos);
+    }
+
+    ModelPolicy getPolicy() {
+        return policy;
+    }
+
+    double getBurst() {
+        return policy.getQuotaBurst();
+    }
+
+    boolean isCritical() {
+        return policy.getPriority() == Priority.CRITICAL;
+    }
+
+    /** Returns the time in which the quota's rate fills its burst. */
+    long getRefillNanos() {
+        return (long) Math.min(TokenBucket.MAX_WAIT_NANOS, 1e9 * getBurst() / policy.getQuotaRate());
+    }
+
+    TokenBucket getBucket() {
+        return bucket;
+    }
+
+    DemandMeter getLocalDemand() {
+        return localDemand;
+    }
+
+    /** Returns the capacity of the gateway's own share, whatever is lent or borrowed. */
+    double getOwnCapacity() {
+        return getBurst() * peers.getStanding().ownShare();
+    }
+
+    /** Returns the fraction of the quota that fills the bucket. */
+    double getFraction() {
+        return peers.getStanding().ownShare() * (1 - lentFraction) + borrowedShare;
+    }
+
+    int getEscrowCount() {
+        return escrowCount;
+    }
+
+    /** Whether the demand seems to exceed the rate. This is noticed early, because other buckets overflow meanwhile. */
+    boolean isShort(long nowNanos) {
+        // At a rate that does not refill the deficit soon, it is not noise.
+        double noiseTokens = Math.min(THRESHOLDS.noiseTokens(), policy.getQuotaRate() * getFraction() / 2);
+        return bucket.getDeficit(nowNanos)
+                > Math.max(noiseTokens, bucket.getCapacity() * THRESHOLDS.shortFraction() + 1);
+    }
+
+    void setPolicy(ModelPolicy newPolicy, long nowNanos) {
+        policy = newPolicy;
+        localDemand.setPolicy(policy);
+        updateLimits(nowNanos);
+    }
+
+    void setLentFraction(double fraction, long nowNanos) {
+        lentFraction = fraction;
+        updateLimits(nowNanos);
+    }
+
+    void setBorrowedShare(double share, long nowNanos) {
+        borrowedShare = share;
+        updateLimits(nowNanos);
+    }
+
+    void addEscrow(int tokenCount, long nowNanos) {
+        escrowCount += tokenCount;
+        updateLimits(nowNanos);
+    }
+
+    void updateLimits(long nowNanos) {
+        double fraction = getFraction();
+        bucket.setLimits(policy.getQuotaRate() * fraction, getBurst() * fraction - escrowCount, nowNanos);
+    }
+
+    /** The balance falls no lower than one second of the rate, or the burst if that is more. */
+    void chargeDebt(int debtCount, long nowNanos) {
+        double maxDebt = bucket.getTokens(nowNanos) + Math.max(getBurst(), policy.getQuotaRate());
+        bucket.addTokens(-Math.min(debtCount, maxDebt), nowNanos);
+    }
+
+    /** A bucket with a small share overestimates the wait, so the estimate is limited to one token of the whole quota. */
+    void denyToken(TokenCallback callback, long emptyNanos) {
+        callback.onTokenDenied(
+                Math.min(emptyNanos, (long) Math.min(TokenBucket.MAX_WAIT_NANOS, 1e9 / policy.getQuotaRate())));
+    }
+
+    void sendEntry(PeerSession peer, QuotaEntry.Builder entry) {
+        peers.sendEntry(peer, entry.setModel(policy.getName()).build());
+    }
+}

@@ -1,0 +1,137 @@
+package com.dinvale.modelpool.core.quota;
+
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the quotas of all models share: the other gateways, this gateway's standing among them, and timers. */
+final class PeerGroup {
+    private final String gatewayId;
+    private final Scheduler clock;
+    private final LongSupplier shareExpirer;
+    private final Consumer<String> sender;
+    private final Collection<PeerSession> sessions;
+    private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
+    private Standing standing = new Standing(0, false, false, 0);
+    private long degradedUntilNanos;
+    private long lastId;
+    private long sentEntryCount;
+    private long waitedRequestCount;
+
+    /** @param ownShare the fraction of every quota that belongs to this gateway */
+    record Standing(double ownShare, boolean canLend, boolean canAggregate, long maxRoundTripNanos) {}
+
+    /**
+     * @param shareExpirer drops expired shares and returns the time
+     * @param sessions a live view
+     */
+    PeerGroup(
+            String gatewayId,
+            Scheduler clock,
+            LongSupplier shareExpirer,
+            Consumer<String> sender,
+            Collection<PeerSession> sessions) {
+        this.gatewayId = gatewayId;
+        this.clock = clock;
+        this.shareExpirer = shareExpirer;
+        this.sender = sender;
+        this.sessions = sessions;
+    }
+
+    Collection<PeerSession> getSessions() {
+        return sessions;
+    }
+
+    Standing getStanding() {
+        return standing;
+    }
+
+    void setStanding(Standing newStanding) {
+        standing = newStanding;
+    }
+
+    long createId() {
+        return ++lastId;
+    }
+
+    /** Gives {@code task} the time, after dropping the shares that have expired by then. */
+    Scheduler.Timer schedule(long delayNanos, LongConsumer task) {
+        return clock.schedule(delayNanos, () -> task.accept(shareExpirer.getAsLong()));
+    }
+
+    /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
+    boolean isDegraded(long nowNanos) {
+        return nowNanos < degradedUntilNanos;
+    }
+
+    void markDegraded(long nowNanos) {
+        degradedUntilNanos = nowNanos + 2 * THRESHOLDS.recoveryNanos();
+    }
+
+    /** Returns the gateway with the highest rendezvous hash for the model; null stands for this one. */
+    @Nullable
+    PeerSession selectArbiter(String modelName, long nowNanos) {
+        PeerSession best = null;
+        long bestRank = standing.canAggregate() ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
+        for (PeerSession session : sessions) {
+            long rank = computeRank(modelName, session.gatewayId);
+            if (rank > bestRank && session.canAggregate && session.isInContact(nowNanos)) {
+                best = session;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    boolean isOutrankedBy(PeerSession peer, String modelName) {
+        return computeRank(modelName, peer.gatewayId) > computeRank(modelName, gatewayId);
+    }
+
+    /** Part of the protocol: every gateway must compute the same ranks. */
+    private static long computeRank(String modelName, String gatewayId) {
+        long value = (((long) modelName.hashCode() << 32) + gatewayId.hashCode()) * 0x9E3779B97F4A7C15L;
+        return (value ^ (value >>> 31)) * 0xBF58476D1CE4E5B9L;
+    }
+
+    /** Queues {@code entry}; the entries of one event leave in one message per peer. */
+    void sendEntry(PeerSession session, QuotaEntry entry) {
+        if (session.detached) {
+            return;
+        }
+        sentEntryCount++;
+        session.outbox.add(entry);
+        if (unflushedSessions.isEmpty()) {
+            clock.schedule(0, this::flushEntries);
+        }
+        unflushedSessions.add(session);
+    }
+
+    private void flushEntries() {
+        for (PeerSession session : unflushedSessions) {
+            if (!session.detached && !session.outbox.isEmpty()) {
+                sender.accept(session.gatewayId);
+            }
+        }
+        unflushedSessions.clear();
+    }
+
+    long getSentEntryCount() {
+        return sentEntryCount;
+    }
+
+    long getWaitedRequestCount() {
+        return waitedRequestCount;
+    }
+
+    void countWaitedRequest() {
+        waitedRequestCount++;
+    }
+}

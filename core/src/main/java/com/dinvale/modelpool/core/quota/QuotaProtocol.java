@@ -1,0 +1,369 @@
+package com.dinvale.modelpool.core.quota;
+
+import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.QuotaEntry;
+import com.dinvale.modelpool.api.proto.ShareReceipt;
+import com.dinvale.modelpool.api.proto.ShareRequest;
+import com.dinvale.modelpool.api.proto.ShareTransfer;
+import com.dinvale.modelpool.api.proto.TokenReply;
+import com.dinvale.modelpool.api.proto.TokenRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One model's state machine at one gateway; {@link QuotaRole} has its transitions.
+ *
+ * <p>The first gateway whose bucket is short becomes the aggregator. That is usually the one with the most traffic, which
+ * then needs no round trips. An arbiter, chosen by the model's name, orders simultaneous candidates. The election only
+ * saves messages: two aggregators are safe, and the one with the lower rank closes.
+ */
+final class QuotaProtocol {
+    private record CompetingRequest(PeerSession peer, ShareRequest request) {}
+
+    private final PeerGroup peers;
+    private final ModelShare share;
+    private final PendingAdmissions pending;
+    private final Consumer<QuotaProtocol> roleListener;
+    private QuotaRole role = QuotaRole.LOCAL;
+
+    /** Present in the roles AGGREGATOR and CLOSING. */
+    private @Nullable ShareAggregate aggregate;
+
+    /** Present in the role LENDER. */
+    private @Nullable ShareLoan loan;
+
+    /** Answered on leaving CLOSING; otherwise the next local request would start another aggregate at once. */
+    private @Nullable CompetingRequest competingRequest;
+
+    /** As the arbiter: until this time, the last nominee's request for shares may be on its way. */
+    private long nominatedUntilNanos;
+
+    private Scheduler.@Nullable Timer timer;
+    private long timerNanos;
+    private boolean closed;
+
+    /** {@code roleListener} is called after each transition. */
+    QuotaProtocol(PeerGroup peers, ModelShare share, Consumer<QuotaProtocol> roleListener) {
+        this.peers = peers;
+        this.share = share;
+        this.roleListener = roleListener;
+        pending = new PendingAdmissions(share);
+    }
+
+    QuotaRole getRole() {
+        return role;
+    }
+
+    private void setRole(QuotaRole next) {
+        role = role.transitionTo(next);
+        roleListener.accept(this);
+    }
+
+    /** The model has left the policy. */
+    void close() {
+        closed = true;
+        pending.denyWaiters(Long.MAX_VALUE);
+    }
+
+    /** Counts a request, and takes a token for it if one is at hand. */
+    boolean takeToken(long nowNanos) {
+        share.getLocalDemand().recordRequests(1, nowNanos);
+        if (loan != null && loan.shouldPrefetch(nowNanos)) {
+            loan.getBorrower().countPrefetchDemand();
+            scheduleTimer(nowNanos);
+            if (loan.getBorrower().takeToken(nowNanos)) {
+                return true;
+            }
+        }
+        boolean taken = share.getBucket().takeTokens(1, nowNanos) == 1;
+        if (aggregate != null && role == QuotaRole.AGGREGATOR) {
+            aggregate.recordDemand(1, nowNanos);
+        } else if (taken && role == QuotaRole.LOCAL && share.isShort(nowNanos)) {
+            startCandidacy(nowNanos);
+        }
+        return taken;
+    }
+
+    /** For a request without a token: whether no other gateway has one either. */
+    boolean isQuotaExhausted(long nowNanos) {
+        if (loan != null) {
+            return loan.getBorrower().isQuotaExhausted(nowNanos);
+        }
+        return aggregate != null
+                ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares()
+                : peers.getSessions().isEmpty();
+    }
+
+    /** Makes {@code callback} wait for a token; returns false if none can arrive in time. */
+    boolean awaitToken(TokenCallback callback, long nowNanos) {
+        if (isAggregatorLost(nowNanos) || !pending.addWaiter(callback, nowNanos)) {
+            return false;
+        }
+        peers.countWaitedRequest();
+        servePending(nowNanos);
+        return true;
+    }
+
+    /** Charges a request afterwards. Returns whether the debt is small enough to count as covered by the quota. */
+    boolean incurDebt(long nowNanos) {
+        if (isAggregatorLost(nowNanos)) {
+            // The aggregator's bucket overflows meanwhile, so charging the debt later would refuse other requests.
+            int _ = pending.takeDebt();
+            peers.markDegraded(nowNanos);
+            return false;
+        }
+        long confirmationNanos = loan != null ? loan.getBorrower().getCycleNanos() : getElectionNanos();
+        boolean covered = pending.addDebt() <= 1 + share.getPolicy().getQuotaRate() * confirmationNanos / 1e9;
+        servePending(nowNanos);
+        return covered;
+    }
+
+    private boolean isAggregatorLost(long nowNanos) {
+        return loan != null
+                && !loan.isEmpty()
+                && (loan.getBorrower().isReplyOverdue(THRESHOLDS.waitTimeoutNanos(), nowNanos)
+                        || !loan.getAggregator().isInContact(nowNanos));
+    }
+
+    /** Grants the waiters that the own bucket covers, and seeks tokens for the rest in the way of the present role. */
+    private void servePending(long nowNanos) {
+        pending.grantWaiters(() -> share.getBucket().takeTokens(1, nowNanos) == 1);
+        if (pending.needsTokens() && role == QuotaRole.LOCAL) {
+            startCandidacy(nowNanos);
+        } else if (pending.needsTokens() && aggregate != null && role == QuotaRole.AGGREGATOR) {
+            aggregate.collectShares(true, nowNanos);
+            if (aggregate.hasAllShares()) {
+                share.chargeDebt(pending.takeDebt(), nowNanos);
+                pending.confirmDebt();
+                pending.denyWaiters(Long.MAX_VALUE);
+            }
+        }
+        scheduleTimer(nowNanos);
+    }
+
+    private void scheduleTimer(long nowNanos) {
+        long dueNanos = pending.getNextExpiryNanos();
+        if (loan != null) {
+            dueNanos = Math.min(dueNanos, loan.getBorrower().getRequestDueNanos(pending.needsTokens()));
+            if (loan.isEmpty() && pending.needsTokens()) {
+                dueNanos = Math.min(dueNanos, nowNanos + THRESHOLDS.electionNanos());
+            }
+        }
+        if (dueNanos != Long.MAX_VALUE && (timer == null || Math.max(dueNanos, nowNanos) < timerNanos)) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            timerNanos = Math.max(dueNanos, nowNanos);
+            timer = peers.schedule(timerNanos - nowNanos, this::onTimer);
+        }
+    }
+
+    private void onTimer(long nowNanos) {
+        timer = null;
+        if (closed) {
+            return;
+        }
+        // An aggregator that holds nothing of this share can be replaced while the waiters still have time.
+        if (loan != null
+                && loan.isEmpty()
+                && loan.getBorrower().isReplyOverdue(2 * THRESHOLDS.electionNanos(), nowNanos)) {
+            endLoan(nowNanos);
+        }
+        pending.grantWaiters(() -> share.getBucket().takeTokens(1, nowNanos) == 1);
+        pending.denyWaiters(nowNanos);
+        if (loan != null && nowNanos >= loan.getBorrower().getRequestDueNanos(pending.needsTokens())) {
+            loan.getBorrower().sendRequest(pending.markRequested(), pending.takeDebt(), nowNanos);
+        }
+        servePending(nowNanos);
+    }
+
+    private long getElectionNanos() {
+        return THRESHOLDS.electionNanos() + 2 * peers.getStanding().maxRoundTripNanos();
+    }
+
+    private void startCandidacy(long nowNanos) {
+        if (peers.getSessions().isEmpty()) {
+            return;
+        }
+        setRole(QuotaRole.CANDIDATE);
+        peers.schedule(getElectionNanos(), timeNanos -> {
+            if (role == QuotaRole.CANDIDATE && !startAggregate(timeNanos)) {
+                setRole(QuotaRole.LOCAL);
+            }
+        });
+        PeerSession arbiter = peers.selectArbiter(share.getPolicy().getName(), nowNanos);
+        if (arbiter != null) {
+            share.sendEntry(arbiter, QuotaEntry.newBuilder().setCandidacy(true));
+        } else if (nowNanos >= nominatedUntilNanos) {
+            startAggregate(nowNanos);
+        }
+    }
+
+    private void onCandidacy(PeerSession peer, long nowNanos) {
+        if (!peer.canAggregate) {
+            startAggregate(nowNanos);
+        } else if (aggregate == null && loan == null && nowNanos >= nominatedUntilNanos) {
+            nominatedUntilNanos = nowNanos + getElectionNanos();
+            share.sendEntry(peer, QuotaEntry.newBuilder().setNomination(true));
+        }
+    }
+
+    private boolean startAggregate(long nowNanos) {
+        if (aggregate != null || loan != null || closed || !peers.getStanding().canAggregate()) {
+            return false;
+        }
+        aggregate = new ShareAggregate(peers, share, this::servePending, nowNanos);
+        setRole(QuotaRole.AGGREGATOR);
+        aggregate.collectShares(pending.hasWaiters(), nowNanos);
+        return true;
+    }
+
+    /** Stops granting, and returns the shares as soon as the granted tokens are accounted for. */
+    private void closeAggregate(long nowNanos) {
+        if (aggregate == null) {
+            return;
+        }
+        if (role == QuotaRole.AGGREGATOR) {
+            setRole(QuotaRole.CLOSING);
+            aggregate.startClosing(nowNanos);
+        }
+        if (share.getEscrowCount() == 0) {
+            aggregate.getLoans().returnShares(nowNanos);
+            aggregate = null;
+            setRole(QuotaRole.LOCAL);
+            CompetingRequest competitor = competingRequest;
+            competingRequest = null;
+            if (competitor != null && competitor.peer().isInContact(nowNanos)) {
+                onShareRequest(competitor.peer(), competitor.request(), nowNanos);
+            }
+            servePending(nowNanos);
+        }
+    }
+
+    /** Called on every tick, and when the gateway starts to drain. */
+    void maintainLoans(long nowNanos) {
+        if (loan != null) {
+            loan.adjustLoan(nowNanos);
+        } else if (aggregate != null) {
+            aggregate.expireEscrow(nowNanos);
+            if (role == QuotaRole.CLOSING || !peers.getStanding().canAggregate() || aggregate.isIdle(nowNanos)) {
+                closeAggregate(nowNanos);
+            } else {
+                aggregate.adjustLoans(nowNanos);
+            }
+        }
+    }
+
+    void onEntry(PeerSession peer, QuotaEntry entry, long nowNanos) {
+        switch (entry.getBodyCase()) {
+            case CANDIDACY -> onCandidacy(peer, nowNanos);
+            case NOMINATION -> startAggregate(nowNanos);
+            case SHARE_REQUEST -> onShareRequest(peer, entry.getShareRequest(), nowNanos);
+            case SHARE_OFFER -> onShareOffer(peer, entry.getShareOffer(), nowNanos);
+            case SHARE_RECEIPT -> onShareReceipt(peer, entry.getShareReceipt(), nowNanos);
+            case TOKEN_REQUEST -> onTokenRequest(peer, entry.getTokenRequest(), nowNanos);
+            case TOKEN_REPLY -> onTokenReply(peer, entry.getTokenReply(), nowNanos);
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    private void onShareRequest(PeerSession peer, ShareRequest request, long nowNanos) {
+        if (aggregate != null && peers.isOutrankedBy(peer, share.getPolicy().getName())) {
+            competingRequest = new CompetingRequest(peer, request);
+            closeAggregate(nowNanos);
+        } else if (aggregate != null) {
+            aggregate.getLoans().discardAnswers();
+        } else if (loan != null && !loan.getAggregator().equals(peer) && !loan.isEmpty()) {
+            // If the loan's aggregate has closed and its acknowledgement was lost, this gets another acknowledgement.
+            loan.repeatOffer();
+        } else if (peers.getStanding().canLend()) {
+            if (loan == null || !loan.belongsTo(peer, request.getAggregateId())) {
+                loan = new ShareLoan(peers, share, peer, request, nowNanos);
+                setRole(QuotaRole.LENDER);
+            }
+            loan.onRequest(request, nowNanos);
+            scheduleTimer(nowNanos);
+        }
+    }
+
+    private void onShareOffer(PeerSession peer, ShareTransfer offer, long nowNanos) {
+        if (aggregate != null && aggregate.getLoans().getRequest().getAggregateId() == offer.getAggregateId()) {
+            aggregate.onOffer(peer, offer, nowNanos);
+        } else {
+            ShareReceipt.Builder ack = ShareReceipt.newBuilder().setAggregateId(offer.getAggregateId());
+            share.sendEntry(peer, QuotaEntry.newBuilder().setShareReceipt(ack.setClosed(true)));
+        }
+    }
+
+    private void onShareReceipt(PeerSession peer, ShareReceipt ack, long nowNanos) {
+        if (loan != null && loan.belongsTo(peer, ack.getAggregateId())) {
+            loan.onAck(ack, nowNanos);
+            if (ack.getClosed()) {
+                endLoan(nowNanos);
+            }
+            servePending(nowNanos);
+        }
+    }
+
+    private void onTokenRequest(PeerSession peer, TokenRequest request, long nowNanos) {
+        if (aggregate != null && role == QuotaRole.AGGREGATOR) {
+            aggregate.grantTokens(peer, request, nowNanos);
+        } else if (aggregate != null) {
+            aggregate.recallTokens(peer, request, nowNanos);
+            closeAggregate(nowNanos);
+        } else if (request.getRequestId() != 0) {
+            TokenReply.Builder reply = TokenReply.newBuilder()
+                    .setRequestId(request.getRequestId())
+                    .setExpiredCount(request.getHeldCount())
+                    .setNotAggregating(true);
+            share.sendEntry(peer, QuotaEntry.newBuilder().setTokenReply(reply));
+        }
+    }
+
+    private void onTokenReply(PeerSession peer, TokenReply reply, long nowNanos) {
+        if (reply.getNotAggregating()) {
+            reclaimShare(peer, nowNanos);
+        } else if (loan != null && loan.getBorrower().acceptReply(reply, nowNanos)) {
+            TokenBorrower borrower = loan.getBorrower();
+            pending.confirmDebt();
+            pending.grantWaiters(
+                    () -> borrower.takeToken(nowNanos) || share.getBucket().takeTokens(1, nowNanos) == 1);
+            if (borrower.isQuotaExhausted(nowNanos)) {
+                pending.denyWaiters(Long.MAX_VALUE);
+            } else if (!reply.getClosing()) {
+                pending.denyRequestedWaiters();
+            }
+        }
+        servePending(nowNanos);
+    }
+
+    /** {@code peer} no longer uses any share of this gateway. */
+    void reclaimShare(PeerSession peer, long nowNanos) {
+        if (loan != null && loan.getAggregator().equals(peer)) {
+            endLoan(nowNanos);
+        }
+    }
+
+    private void endLoan(long nowNanos) {
+        loan = null;
+        share.setLentFraction(0, nowNanos);
+        setRole(QuotaRole.LOCAL);
+    }
+
+    void dropLoan(PeerSession lender, long nowNanos) {
+        if (aggregate != null) {
+            aggregate.getLoans().removeLender(lender, nowNanos);
+        }
+    }
+
+    /** The own share, or the value of a peer's loans, has changed. */
+    void updateShare(long nowNanos) {
+        if (aggregate != null) {
+            aggregate.getLoans().updateShare(nowNanos);
+        } else {
+            share.updateLimits(nowNanos);
+        }
+    }
+}
