@@ -2,9 +2,7 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.proto.*;
-import com.dinvale.modelpool.api.proto.TransferScheme;
 import com.dinvale.modelpool.artifact.transfer.TransferEngine;
-import com.dinvale.modelpool.artifact.transfer.TransferWarmUp;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +10,6 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
 import java.util.concurrent.*;
 import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
 
 /**
  * A worker's artifacts. Its methods are called on the worker's loop and hand the work to a loop of its own, so no
@@ -22,7 +19,6 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
     private final TransferEngine engine;
-    private final TransferWarmUp warmUp;
 
     private volatile boolean closed;
 
@@ -44,17 +40,12 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
                     node,
                     settings,
                     request -> workerLoop.execute(() -> tracker.accept(request)),
-                    threadInitializer,
-                    LoggerFactory.getLogger(WorkerArtifacts.class));
+                    threadInitializer);
         } catch (RuntimeException e) {
             loop.close();
             throw e;
         }
         loop.execute(threadInitializer);
-        warmUp = new TransferWarmUp(loop, node);
-        if (settings.scheme() != TransferScheme.STORE) {
-            loop.execute(warmUp::startTransfer);
-        }
     }
 
     public Address getAdvertisedAddress() {
@@ -67,12 +58,17 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         return lease;
     }
 
-    /** Fetches {@code artifact} into the cache at the lowest priority, unless the cache is disabled. */
+    /** Fetches {@code artifact} into the cache at a third of the possible rate until a replica needs it, unless the cache is disabled. */
     public void prefetchArtifact(ApprovedArtifact artifact) {
         submitTask(() -> engine.prefetchArtifact(artifact));
     }
 
-    /** {@code protectedWorker} means that transfers compete with an exclusive slot for its CPU. */
+    /** Limits all but critical transfers to {@code cpuCount} CPUs, if that is less than one. */
+    public void setSpareCpus(double cpuCount) {
+        engine.setSpareCpus(cpuCount);
+    }
+
+    /** {@code protectedWorker} means that transfers compete with a reserve for a CPU, so other workers should upload. */
     public void setProtected(boolean protectedWorker) {
         submitTask(() -> engine.setProtected(protectedWorker));
     }
@@ -104,7 +100,6 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     /** Blocks until the transfer loop has stopped. */
     @Override
     public void close() {
-        submitTask(warmUp::close);
         submitTask(engine::close);
         closed = true;
         loop.close();

@@ -207,6 +207,45 @@ class PeerTransferTest {
     }
 
     @Test
+    void prefetchUsesAThirdOfItsLink() {
+        Worker worker = fleet.addWorker(TransferScheme.CHAIN, 8 * SIZE);
+        long startNanos = System.nanoTime();
+        worker.prefetch(artifact);
+        fleet.waitForHolders(artifact, 1);
+        // The link needs 125 ms, of which the cap's burst saves 20 for each of two requests.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(250));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHAIN", "SWARM"})
+    void loadThatJoinsAPrefetchLeavesItsSlowSource(TransferScheme scheme) {
+        Worker slow = fleet.addWorker(scheme, SIZE / 200);
+        slow.prefetch(artifact);
+        Worker worker = fleet.addWorker(scheme, 0);
+        TransferFleet.waitUntil(() -> Files.exists(slow.getCachedFile(artifact, ".partial")));
+        worker.prefetch(artifact);
+        TransferFleet.waitUntil(() -> Files.exists(worker.getCachedFile(artifact, ".partial")));
+        assertIntact(List.of(worker.load(artifact)));
+        assertThat(slow.readCounter("fetches")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fullyReservedSeedServesWhenTheStoreIsDownOrCorrupt(boolean down) {
+        Worker seed = fleet.addWorker(TransferScheme.SWARM, 0);
+        seed.load(artifact);
+        seed.setProtected();
+        seed.setSpareCpus(0);
+        fleet.waitForHolders(artifact, 1);
+        if (down) {
+            fleet.stopStore();
+        } else {
+            TransferFleet.corruptFile(fleet.getStoredFile(artifact), 1 << 16);
+        }
+        assertIntact(startFetches(TransferScheme.SWARM, 2, 0));
+    }
+
+    @Test
     void malformedConnectionIsClosedAndHarmsNoOther() throws IOException {
         Worker seed = fleet.addWorker(TransferScheme.CHAIN, 0);
         seed.load(artifact);

@@ -65,7 +65,6 @@ public final class TransferFleet implements AutoCloseable {
 
     void stopLeader() {
         runOnLoop(() -> {
-            tracker.close();
             tracker = null;
             workers.forEach(worker -> worker.artifacts.onLeaderLost());
         });
@@ -213,6 +212,10 @@ public final class TransferFleet implements AutoCloseable {
 
         void setProtected() {
             runOnLoop(() -> artifacts.setProtected(true));
+        }
+
+        void setSpareCpus(double cpuCount) {
+            artifacts.setSpareCpus(cpuCount);
         }
 
         void prefetch(ApprovedArtifact artifact) {

@@ -52,6 +52,7 @@ public final class WorkerNode implements RunningNode {
     private final NodeSettings node;
     private final WorkerSettings settings;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final int cpuCount = Runtime.getRuntime().availableProcessors();
     private final WorkerSpec spec;
     private final WorkerArtifacts artifacts;
     private final ModelProcesses processes;
@@ -60,6 +61,7 @@ public final class WorkerNode implements RunningNode {
     private boolean metersBound;
     private final LeaderLink leader;
     private boolean terminating;
+    private boolean protectedWorker;
 
     /** Returns once the worker listens on all of its ports. */
     public static WorkerNode start(NodeSettings node, WorkerSettings settings) {
@@ -109,7 +111,6 @@ public final class WorkerNode implements RunningNode {
                 settings.modelJavaOptions(),
                 findCacheDirectory());
         processes = new ModelProcesses(loop, command, isolation, settings.loadTimeout());
-        processes.setExclusiveSlotListener(artifacts::setProtected);
         spec = WorkerSpec.newBuilder()
                 .setLinkAddress(node.getAdvertisedAddress(links.getPort()).toString())
                 .setArtifactAddress(artifacts.getAdvertisedAddress().toString())
@@ -129,6 +130,9 @@ public final class WorkerNode implements RunningNode {
         metrics = new WorkerMetrics(loop, spec, core);
         leader = new LeaderLink(transport, settings.controllers(), session);
         isolation.registerLoopThread();
+        if (ReserveGuard.isNeeded(cpuCount, settings.slotCount())) {
+            loop.scheduleRepeating(ReserveGuard.UPDATE_PERIOD_NANOS, this::limitTransfers);
+        }
         LOG.info(
                 "worker has {} slots and {} bytes for up to {} models, and listens on {}",
                 spec.getSlotCount(),
@@ -140,6 +144,19 @@ public final class WorkerNode implements RunningNode {
     private static @Nullable Path findCacheDirectory() {
         String directory = System.getProperty("modelpool.cache");
         return directory == null ? null : Path.of(directory);
+    }
+
+    private void limitTransfers() {
+        ReserveGuard guard = ReserveGuard.evaluate(
+                cpuCount,
+                settings.slotCount(),
+                core.listReplicas(),
+                core.getSlots().countBusySlots());
+        artifacts.setSpareCpus(guard.spareCpus());
+        if (guard.protectedWorker() != protectedWorker) {
+            protectedWorker = guard.protectedWorker();
+            artifacts.setProtected(protectedWorker);
+        }
     }
 
     private GatewaySession createGatewaySession() {

@@ -4,12 +4,14 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.core.transfer.CpuBudget;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
 import com.dinvale.modelpool.transport.Transport;
 import java.util.*;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's fetches, which share its download cap by priority and then by age. Confined to the transfer loop. */
+/** A worker's fetches, which share its download cap and CPU budget by priority and then by age. Confined to the transfer loop. */
 final class Downloader {
     /** A smaller artifact takes about a second on a slow link, and a swarm's connections and messages cost more than they gain. */
     private static final long MIN_SWARM_BYTES = 64 << 20;
@@ -22,12 +24,17 @@ final class Downloader {
     private final PagePrefaulter prefaulter;
     private final TransferMetrics metrics;
     private final Consumer<TrackerRequest> tracker;
+    private final CpuBudget budget;
     private final BandwidthCap cap;
     private final List<Fetch> fetches = new ArrayList<>();
     private Scheduler.@Nullable Timer ticker;
     private @Nullable Fetch lastServed;
     private boolean leaderConnected;
     private boolean waitingForCap;
+    /** The fetch that waits for the CPU budget, or pauses between the requests of a prefetch. */
+    private @Nullable Fetch pausedFetch;
+
+    private Scheduler.Timer resumeTimer = () -> {};
 
     Downloader(
             Transport transport,
@@ -36,12 +43,14 @@ final class Downloader {
             ChunkVerifier verifier,
             PagePrefaulter prefaulter,
             TransferMetrics metrics,
+            CpuBudget budget,
             Consumer<TrackerRequest> tracker) {
         this.transport = transport;
         this.cache = cache;
         this.verifier = verifier;
         this.prefaulter = prefaulter;
         this.metrics = metrics;
+        this.budget = budget;
         this.tracker = tracker;
         scheme = settings.scheme();
         store = StoreEndpoint.create(settings.store(), transport);
@@ -62,10 +71,8 @@ final class Downloader {
     }
 
     private void onTick() {
-        Fetch served = lastServed;
-        boolean linkBusy = served != null && fetches.contains(served) && served.isProgressing();
         for (Fetch fetch : List.copyOf(fetches)) {
-            fetch.onTick(waitingForCap || (linkBusy && !fetch.equals(served)));
+            fetch.onTick(isDeferred(fetch));
         }
         sendRequests();
         if (fetches.isEmpty() && ticker != null) {
@@ -73,6 +80,15 @@ final class Downloader {
             ticker = null;
             lastServed = null;
         }
+    }
+
+    /** Returns whether this worker holds back the requests of {@code fetch}. A lower priority never does. */
+    private boolean isDeferred(Fetch fetch) {
+        Fetch served = lastServed;
+        Fetch blocker = served != null && !served.equals(fetch) && fetches.contains(served) && served.isProgressing()
+                ? served
+                : pausedFetch;
+        return waitingForCap || (blocker != null && !fetch.getPriority().outranks(blocker.getPriority()));
     }
 
     /** Sends every request that the sources and the cap allow now. Bytes are paid for before they are requested. */
@@ -102,10 +118,19 @@ final class Downloader {
     }
 
     private Fetch.@Nullable ChunkRequest planRequest() {
-        fetches.sort(Comparator.comparingInt(Fetch::getRank));
-        int progressingRank = Integer.MAX_VALUE;
+        resumeTimer.cancel();
+        pausedFetch = null;
+        long nowNanos = transport.getLoop().getNanos();
+        fetches.sort(Comparator.comparing(Fetch::getPriority));
+        FetchPriority progressing = FetchPriority.PREFETCH;
         for (Fetch fetch : fetches) {
-            if (fetch.getRank() > progressingRank) {
+            if (progressing.outranks(fetch.getPriority())) {
+                break;
+            }
+            long waitNanos = Math.max(fetch.getPauseNanos(), budget.getWaitNanos(fetch.getPriority(), nowNanos));
+            if (waitNanos > 0) {
+                pausedFetch = fetch;
+                resumeTimer = transport.getLoop().schedule(waitNanos, this::sendRequests);
                 break;
             }
             Fetch.ChunkRequest request = fetch.planRequest();
@@ -114,7 +139,7 @@ final class Downloader {
                 return request;
             }
             if (fetch.isProgressing()) {
-                progressingRank = fetch.getRank();
+                progressing = fetch.getPriority();
             }
         }
         return null;

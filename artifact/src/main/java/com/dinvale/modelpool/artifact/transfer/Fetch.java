@@ -4,7 +4,8 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.core.transfer.ChunkPicker;
-import com.dinvale.modelpool.core.transfer.TransferPriorities;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
+import com.dinvale.modelpool.core.transfer.PrefetchPacer;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.*;
@@ -43,7 +44,8 @@ final class Fetch implements ChunkSource.Listener {
     private final List<ChunkSource> sources = new ArrayList<>();
     private final Set<String> failedPeers = new LinkedHashSet<>();
     private final Deque<String> sparePeers = new ArrayDeque<>();
-    private Priority priority;
+    private FetchPriority priority;
+    private final PrefetchPacer prefetchPacer = new PrefetchPacer();
     private @Nullable ChunkManifest manifest;
     private ChunkPicker picker = new ChunkPicker(0);
     private int stalledTicks;
@@ -65,7 +67,7 @@ final class Fetch implements ChunkSource.Listener {
     Fetch(
             Downloader downloader,
             ApprovedArtifact artifact,
-            Priority priority,
+            FetchPriority priority,
             CacheEntry entry,
             Consumer<@Nullable String> callback) {
         this.downloader = downloader;
@@ -80,12 +82,26 @@ final class Fetch implements ChunkSource.Listener {
         return artifact.getDigest();
     }
 
-    int getRank() {
-        return TransferPriorities.getRank(priority);
+    FetchPriority getPriority() {
+        return priority;
     }
 
-    void raisePriority(Priority other) {
-        priority = TransferPriorities.getRank(other) < getRank() ? other : priority;
+    /** A higher priority starts again with new sources, which are told that priority and are no prefetches. */
+    void raisePriority(FetchPriority other) {
+        if (other.outranks(priority)) {
+            priority = other;
+            List.copyOf(sources).forEach(this::removeSource);
+            requestSources();
+        }
+    }
+
+    /** Returns how long this fetch must wait before its next request. */
+    long getPauseNanos() {
+        return priority == FetchPriority.PREFETCH
+                ? prefetchPacer.getPauseNanos(
+                        countAssignedChunks() > 0,
+                        downloader.getTransport().getLoop().getNanos())
+                : 0;
     }
 
     /** Returns whether chunks are arriving, in which case fetches of a lower priority leave the link to this one. */
@@ -106,7 +122,8 @@ final class Fetch implements ChunkSource.Listener {
     private SourceRequest.Builder createSourceRequest() {
         SourceRequest.Builder request = SourceRequest.newBuilder()
                 .setDigest(getDigest())
-                .setPriority(priority)
+                .setPriority(priority.getModelPriority())
+                .setPrefetch(priority == FetchPriority.PREFETCH)
                 .setScheme(scheme)
                 .addAllFailedPeers(failedPeers)
                 .setStoreFailed(storeFailed);
@@ -174,7 +191,8 @@ final class Fetch implements ChunkSource.Listener {
                         ChunkSubscription.newBuilder()
                                 .setProtocolVersion(PeerChannel.PROTOCOL_VERSION)
                                 .setDigest(getDigest())
-                                .setPriority(priority)
+                                .setPriority(priority.getModelPriority())
+                                .setPrefetch(priority == FetchPriority.PREFETCH)
                                 .setAnnounceChunks(scheme == TransferScheme.SWARM)
                                 .build());
                 sources.add(source);
@@ -198,7 +216,7 @@ final class Fetch implements ChunkSource.Listener {
     /** Assigns chunks to a source that has room, taking the sources in turn. */
     @Nullable
     ChunkRequest planRequest() {
-        if (leaf && priority != Priority.CRITICAL && countAssignedChunks() >= LEAF_WINDOW_CHUNKS) {
+        if (countAssignedChunks() >= getWindowChunks()) {
             return null;
         }
         ChunkManifest known = manifest;
@@ -211,6 +229,7 @@ final class Fetch implements ChunkSource.Listener {
                 int endIndex = range.firstIndex() + range.count();
                 source.assignedChunks.set(range.firstIndex(), endIndex);
                 source.reserved = true;
+                prefetchPacer.recordRequest(downloader.getTransport().getLoop().getNanos());
                 return new ChunkRequest(
                         known.getChunkOffset(endIndex) - known.getChunkOffset(range.firstIndex()), () -> {
                             source.reserved = false;
@@ -221,6 +240,13 @@ final class Fetch implements ChunkSource.Listener {
             }
         }
         return null;
+    }
+
+    private int getWindowChunks() {
+        if (priority == FetchPriority.PREFETCH) {
+            return 1;
+        }
+        return leaf && priority != FetchPriority.CRITICAL ? LEAF_WINDOW_CHUNKS : Integer.MAX_VALUE;
     }
 
     private int countAssignedChunks() {
@@ -324,7 +350,7 @@ final class Fetch implements ChunkSource.Listener {
             failedPeers.add(peer);
             sparePeers.remove(peer);
             requestSources();
-        } else if (permanent || stalledTicks >= STORE_OUTAGE_TICKS) {
+        } else if ((permanent || stalledTicks >= STORE_OUTAGE_TICKS) && sparePeers.isEmpty()) {
             endFetch("the store failed: " + cause);
         } else {
             // A server may close a connection after some requests; only one that fails without progress is an outage.
@@ -335,7 +361,7 @@ final class Fetch implements ChunkSource.Listener {
         downloader.sendRequests();
     }
 
-    /** {@code deferred} means that other fetches of this worker use the link. */
+    /** {@code deferred} means that this worker holds back the requests of this fetch. */
     void onTick(boolean deferred) {
         boolean awaitingReply = false;
         for (ChunkSource source : List.copyOf(sources)) {

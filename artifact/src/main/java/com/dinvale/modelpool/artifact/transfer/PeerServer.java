@@ -6,6 +6,8 @@ import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.PacingHandler;
 import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
+import com.dinvale.modelpool.core.transfer.CpuBudget;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves chunks to other workers under the upload cap: by priority, and in turn within one. Confined to the transfer loop. */
+/** Serves chunks to other workers under the upload cap and the CPU budget: by priority, and in turn within one. Confined to the transfer loop. */
 final class PeerServer {
     static final int MAX_CONNECTIONS = 256;
     private static final long ANNOUNCEMENT_DELAY_NANOS = 5_000_000;
@@ -26,15 +28,25 @@ final class PeerServer {
     private final TransferSettings settings;
     private final ArtifactCache cache;
     private final TransferMetrics metrics;
+    private final CpuBudget budget;
     private final BandwidthCap cap;
     private final SequencedSet<Upload> uploads = new LinkedHashSet<>();
     private Scheduler.@Nullable Timer ticker;
+    /** A critical upload does not wait for this timer. */
+    private Scheduler.Timer budgetTimer = () -> {};
+
     private long nextSendNanos;
     private int unpaidBytes;
     private boolean sendScheduled;
     private boolean announcementsScheduled;
 
-    PeerServer(Scheduler scheduler, TransferSettings settings, ArtifactCache cache, TransferMetrics metrics) {
+    PeerServer(
+            Scheduler scheduler,
+            TransferSettings settings,
+            ArtifactCache cache,
+            TransferMetrics metrics,
+            CpuBudget budget) {
+        this.budget = budget;
         this.scheduler = scheduler;
         this.settings = settings;
         this.cache = cache;
@@ -84,9 +96,14 @@ final class PeerServer {
         }
         // Also keeps a write that completes at once from entering this method again.
         sendScheduled = true;
+        long budgetWaitNanos = 0;
         try {
             for (Upload upload = selectUpload(); upload != null; upload = selectUpload()) {
                 if (nextSendNanos - scheduler.getNanos() > 0) {
+                    break;
+                }
+                budgetWaitNanos = budget.getWaitNanos(upload.getPriority(), scheduler.getNanos());
+                if (budgetWaitNanos > 0) {
                     break;
                 }
                 uploads.addLast(upload);
@@ -101,7 +118,11 @@ final class PeerServer {
             }
         } finally {
             sendScheduled = selectUpload() != null;
-            if (sendScheduled) {
+            if (budgetWaitNanos > 0) {
+                sendScheduled = false;
+                budgetTimer.cancel();
+                budgetTimer = scheduler.schedule(budgetWaitNanos, this::sendChunks);
+            } else if (sendScheduled) {
                 scheduler.schedule(nextSendNanos - scheduler.getNanos(), () -> {
                     sendScheduled = false;
                     sendChunks(scheduler.getNanos() - nextSendNanos);
@@ -112,15 +133,16 @@ final class PeerServer {
 
     private @Nullable Upload selectUpload() {
         Upload selected = null;
-        int sendingRank = Integer.MAX_VALUE;
+        FetchPriority sending = FetchPriority.PREFETCH;
         for (Upload upload : uploads) {
             if (upload.isSending()) {
-                sendingRank = Math.min(sendingRank, upload.getRank());
-            } else if ((selected == null || upload.getRank() < selected.getRank()) && upload.findSendableChunk() >= 0) {
+                sending = upload.getPriority().outranks(sending) ? upload.getPriority() : sending;
+            } else if ((selected == null || upload.getPriority().outranks(selected.getPriority()))
+                    && upload.findSendableChunk() >= 0) {
                 selected = upload;
             }
         }
-        return selected != null && selected.getRank() <= sendingRank ? selected : null;
+        return selected != null && !sending.outranks(selected.getPriority()) ? selected : null;
     }
 
     /** Batches the announcements of chunks that arrive close together. */

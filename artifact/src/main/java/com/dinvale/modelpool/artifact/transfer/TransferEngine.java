@@ -4,26 +4,32 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.core.transfer.CpuBudget;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
 import com.dinvale.modelpool.transport.*;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns requests for artifacts into fetches and images, and serves peers. Confined to the transfer loop. */
 public final class TransferEngine {
-    private final Logger log;
+    private static final Logger LOG = LoggerFactory.getLogger(TransferEngine.class);
 
     private final NodeLoop loop;
     private final TransferSettings settings;
     private final Consumer<TrackerRequest> tracker;
     private final Runnable threadInitializer;
     private final TransferMetrics metrics = new TransferMetrics();
+    private final CpuBudget budget =
+            new CpuBudget(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     private final Map<String, Demand> demands = new HashMap<>();
     /** The leases of the running prefetches, by digest. */
     private final Map<String, CompletableFuture<Path>> prefetches = new HashMap<>();
@@ -44,9 +50,7 @@ public final class TransferEngine {
             NodeSettings node,
             TransferSettings settings,
             Consumer<TrackerRequest> tracker,
-            Runnable threadInitializer,
-            Logger log) {
-        this.log = log;
+            Runnable threadInitializer) {
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
@@ -61,10 +65,10 @@ public final class TransferEngine {
         }
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
         Transport transport = new Transport(loop, node.security());
-        verifier = new ChunkVerifier(loop, threadInitializer);
+        verifier = new ChunkVerifier(loop, budget, threadInitializer);
         downloader = new Downloader(
-                transport, settings, cache, verifier, new PagePrefaulter(threadInitializer), metrics, tracker);
-        PeerServer server = new PeerServer(loop, settings, cache, metrics);
+                transport, settings, cache, verifier, new PagePrefaulter(threadInitializer), metrics, budget, tracker);
+        PeerServer server = new PeerServer(loop, settings, cache, metrics, budget);
         listener = transport.listen(
                 node.getListenAddress(settings.port()),
                 TlsCredentials.Usage.NODE_SERVER,
@@ -79,8 +83,12 @@ public final class TransferEngine {
 
     /** Completes {@code lease} with the cached file, which stays until the lease is released or has failed. */
     public void acquireArtifact(ApprovedArtifact artifact, Priority priority, CompletableFuture<Path> lease) {
-        Demand demand = demands.computeIfAbsent(artifact.getDigest(), digest -> new Demand(artifact));
-        demand.addLease(lease, settings.prioritiesEnabled() ? priority : Priority.STANDARD);
+        addLease(artifact, FetchPriority.of(settings.prioritiesEnabled() ? priority : Priority.STANDARD, false), lease);
+    }
+
+    private void addLease(ApprovedArtifact artifact, FetchPriority priority, CompletableFuture<Path> lease) {
+        demands.computeIfAbsent(artifact.getDigest(), digest -> new Demand(artifact))
+                .addLease(lease, priority);
     }
 
     @SuppressWarnings("UndefinedEquals") // A lease is identified by its future.
@@ -112,13 +120,18 @@ public final class TransferEngine {
             CompletableFuture<Path> lease = new CompletableFuture<>();
             prefetches.put(digest, lease);
             lease.whenCompleteAsync((file, cause) -> endPrefetch(digest, lease), loop);
-            acquireArtifact(artifact, Priority.BULK, lease);
+            addLease(artifact, FetchPriority.PREFETCH, lease);
         }
     }
 
     private void endPrefetch(String digest, CompletableFuture<Path> lease) {
         prefetches.remove(digest, lease);
         releaseArtifact(digest, lease);
+    }
+
+    /** May be called from any thread. */
+    public void setSpareCpus(double cpuCount) {
+        budget.setShare(cpuCount);
     }
 
     public void setProtected(boolean next) {
@@ -168,7 +181,7 @@ public final class TransferEngine {
         try {
             cache.close();
         } catch (IOException e) {
-            log.warn("cannot close the artifact cache: {}", e.toString());
+            LOG.warn("cannot close the artifact cache: {}", e.toString());
         }
     }
 
@@ -177,14 +190,14 @@ public final class TransferEngine {
         private final ApprovedArtifact artifact;
         private final List<CompletableFuture<Path>> leases = new ArrayList<>();
         private final IdentityHashMap<CompletableFuture<Path>, ImageLoad> images = new IdentityHashMap<>();
-        private Priority priority = Priority.STANDARD;
+        private FetchPriority priority = FetchPriority.STANDARD;
         private @Nullable Fetch fetch;
 
         Demand(ApprovedArtifact artifact) {
             this.artifact = artifact;
         }
 
-        void addLease(CompletableFuture<Path> lease, Priority leasePriority) {
+        void addLease(CompletableFuture<Path> lease, FetchPriority leasePriority) {
             leases.add(lease);
             priority = leasePriority;
             CacheEntry entry = cache.findEntry(artifact.getDigest());
@@ -222,7 +235,7 @@ public final class TransferEngine {
             }
             load.readRemainingChunks(entry, damage -> {
                 if (entry.equals(cache.findEntry(artifact.getDigest())) && !load.isDone()) {
-                    log.warn("the cached copy of {} is corrupt: {}", artifact.getDigest(), damage);
+                    LOG.warn("the cached copy of {} is corrupt: {}", artifact.getDigest(), damage);
                     metrics.corruptFileCount++;
                     cache.removeEntry(entry);
                 }
@@ -260,7 +273,7 @@ public final class TransferEngine {
                 tracker.accept(TrackerRequest.newBuilder()
                         .addCachedDigests(artifact.getDigest())
                         .build());
-                log.info(
+                LOG.info(
                         "fetched {} ({} bytes) in {} ms",
                         artifact.getDigest(),
                         artifact.getSizeBytes(),

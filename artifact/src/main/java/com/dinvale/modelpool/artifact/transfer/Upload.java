@@ -5,7 +5,7 @@ import com.dinvale.modelpool.api.proto.TransferReply;
 import com.dinvale.modelpool.api.proto.TransferRequest;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.FileSlices;
-import com.dinvale.modelpool.core.transfer.TransferPriorities;
+import com.dinvale.modelpool.core.transfer.FetchPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -135,8 +135,8 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
         }
     }
 
-    int getRank() {
-        return TransferPriorities.getRank(subscription.getPriority());
+    FetchPriority getPriority() {
+        return FetchPriority.of(subscription.getPriority(), subscription.getPrefetch());
     }
 
     /** Returns whether a chunk is on its way to a peer that has asked for one within the last two ticks. */

@@ -42,7 +42,6 @@ public final class TrackerService implements LeaderService {
     @Override
     public void onMessage(NodeSession session, NodeMessage message) {
         if (message.hasTracker()) {
-
             tracker.onRequest(session.getHello().getNodeId(), message.getTracker());
         }
     }
@@ -55,7 +54,5 @@ public final class TrackerService implements LeaderService {
     }
 
     @Override
-    public void close() {
-        tracker.close();
-    }
+    public void close() {}
 }

@@ -14,6 +14,7 @@ final class SourceSelector {
     // branches.
     private static final int UPLOAD_COST = 512;
     private static final int OTHER_FETCH_COST = 32;
+    private static final int PROTECTED_COST = 64;
     /** In a swarm, a protected worker counts as having this many more uploads. */
     private static final int PROTECTED_UPLOADS = 3;
 
@@ -33,7 +34,10 @@ final class SourceSelector {
             }
         }
         for (TrackedFetch other : holders.fetches().values()) {
-            if (!other.equals(fetch) && isEligible(other.worker, nowNanos)) {
+            // Prefetches are slow on purpose, so they form chains and swarms of their own.
+            if (!other.equals(fetch)
+                    && other.isPrefetch() == fetch.isPrefetch()
+                    && isEligible(other.worker, nowNanos)) {
                 fetchers.add(other.worker);
             }
         }
@@ -57,7 +61,10 @@ final class SourceSelector {
         for (List<Peer> candidates : List.of(seeds, fetchers)) {
             for (Peer peer : candidates) {
                 int otherFetchCount = peer.fetches.containsKey(fetch.digest) ? peer.fetches.size() - 1 : 0;
-                int cost = UPLOAD_COST * peer.getUploadCount() + OTHER_FETCH_COST * otherFetchCount + getDepth(peer);
+                int cost = UPLOAD_COST * peer.getUploadCount()
+                        + OTHER_FETCH_COST * otherFetchCount
+                        + (peer.isProtected() ? PROTECTED_COST : 0)
+                        + getDepth(peer);
                 if (cost < bestCost && !descendants.contains(peer.address)) {
                     best = peer;
                     bestCost = cost;
@@ -88,12 +95,25 @@ final class SourceSelector {
         return !listOrigins().isEmpty();
     }
 
+    /** Returns whether this fetch should read the store: nobody else does, and any whole copy is on a protected worker. */
+    boolean needsStoreReader() {
+        return !hasSpareSeed() && listStoreReaders().isEmpty();
+    }
+
+    private boolean hasSpareSeed() {
+        return seeds.stream().anyMatch(seed -> !seed.isProtected() || fetch.isCritical() || fetch.storeFailed);
+    }
+
     private List<Peer> listOrigins() {
-        return !seeds.isEmpty()
+        return hasSpareSeed()
                 ? seeds
-                : fetchers.stream()
-                        .filter(peer -> Objects.requireNonNull(peer.fetches.get(fetch.digest)).readsStore)
-                        .toList();
+                : Stream.concat(listStoreReaders().stream(), seeds.stream()).toList();
+    }
+
+    private List<Peer> listStoreReaders() {
+        return fetchers.stream()
+                .filter(peer -> Objects.requireNonNull(peer.fetches.get(fetch.digest)).readsStore)
+                .toList();
     }
 
     /** Returns those of {@code addresses} that may still serve this fetch. */

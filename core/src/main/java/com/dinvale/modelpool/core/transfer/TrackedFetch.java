@@ -9,8 +9,7 @@ final class TrackedFetch {
     final Tracker.Peer worker;
     final String digest;
     final TransferScheme scheme;
-    final int rank;
-    final long startNanos;
+    final FetchPriority priority;
     final List<String> peers = new ArrayList<>();
     /** The peers whose upload count includes this fetch. */
     final List<String> countedPeers = new ArrayList<>();
@@ -18,26 +17,31 @@ final class TrackedFetch {
     final Set<String> excludedPeers = new HashSet<>();
 
     List<String> sparePeers = List.of();
-    /** The fetch has a permit to read the store, or waits for one. */
+    /** The fetch reads the store. */
     boolean readsStore;
+    /** The store has failed this fetch. */
+    boolean storeFailed;
     /** The fetch is not given to others as a source. Changes only while {@code countedPeers} is empty. */
     boolean leaf;
     /** Forwarding hops from a whole copy, when the fetch was last planned. */
     int depth;
 
-    TrackedFetch(Tracker.Peer worker, SourceRequest request, long startNanos) {
+    TrackedFetch(Tracker.Peer worker, SourceRequest request) {
         this.worker = worker;
-        this.startNanos = startNanos;
         digest = request.getDigest();
         scheme = request.getScheme();
-        rank = TransferPriorities.getRank(request.getPriority());
+        priority = FetchPriority.of(request.getPriority(), request.getPrefetch());
     }
 
     boolean isCritical() {
-        return rank == 0;
+        return priority == FetchPriority.CRITICAL;
     }
 
-    /** A critical fetch takes the fastest sources, whatever that costs the exclusive slots. */
+    boolean isPrefetch() {
+        return priority == FetchPriority.PREFETCH;
+    }
+
+    /** A critical fetch takes the fastest sources, whatever that costs the reserves. */
     boolean prefersLeaf() {
         return scheme == TransferScheme.SWARM && worker.isProtected() && !isCritical();
     }

@@ -10,33 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of which workers have or fetch each artifact. It gives every fetch its sources: peers where there are
- * any, and otherwise a permit to read the store. Its state is only advice, which a new leader learns from the workers.
+ * any, and otherwise the store. Its state is only advice, which a new leader learns from the workers.
  */
-public final class Tracker implements AutoCloseable {
-    /** Enough readers to fill a store's link; more only make each of them finish later. Critical fetches never wait. */
-    static final int STORE_PERMITS = 16;
-    /** A store may be much faster than the readers' links, so no fetch waits longer than this. */
-    static final long MAX_PERMIT_WAIT_NANOS = 2_000_000_000;
-
+public final class Tracker {
     private static final int SWARM_DEGREE = 4;
     /** Leaves at most double the uploads of a swarm's member. */
     private static final int MAX_LEAF_UPLOADS = SWARM_DEGREE;
 
     private static final long SUSPICION_NANOS = 2_000_000_000;
-    private static final long PERMIT_CHECK_NANOS = 100_000_000;
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final Scheduler.Timer permitTimer;
     private final Map<String, Peer> peersById = new HashMap<>();
     private final Map<String, Peer> peersByAddress = new HashMap<>();
     private final Map<String, Holders> holdersByDigest = new HashMap<>();
     private final Map<String, Integer> uploadCounts = new HashMap<>();
     /** The uploads to leaves, which {@code uploadCounts} does not include. */
     private final Map<String, Integer> leafUploadCounts = new HashMap<>();
-
-    private final Set<TrackedFetch> storeReaders = new LinkedHashSet<>();
-    private final List<TrackedFetch> permitQueue = new ArrayList<>();
 
     /** A connected worker. */
     final class Peer {
@@ -60,7 +50,7 @@ public final class Tracker implements AutoCloseable {
             return nowNanos - suspectedUntilNanos >= 0 && responsive.getAsBoolean();
         }
 
-        /** Returns whether transfers on this worker take CPU time from an exclusive slot. */
+        /** Returns whether transfers on this worker take CPU time from a reserve. */
         boolean isProtected() {
             return protectedWorker;
         }
@@ -80,7 +70,6 @@ public final class Tracker implements AutoCloseable {
     public Tracker(Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
         this.random = random;
-        permitTimer = scheduler.scheduleRepeating(PERMIT_CHECK_NANOS, this::grantPermits);
     }
 
     /** {@code responsive} tells whether the worker has been heard from recently. */
@@ -129,7 +118,6 @@ public final class Tracker implements AutoCloseable {
                     .forEach(this::convertToLeaf);
         }
         request.getFetchesList().forEach(fetch -> onSourceRequest(peer, fetch));
-        grantPermits();
     }
 
     private Holders getHolders(String digest) {
@@ -153,14 +141,16 @@ public final class Tracker implements AutoCloseable {
 
     private void onSourceRequest(Peer peer, SourceRequest request) {
         TrackedFetch fetch = peer.fetches.get(request.getDigest());
-        boolean repeated = fetch != null;
-        if (fetch == null) {
+        boolean repeated =
+                fetch != null && fetch.priority == FetchPriority.of(request.getPriority(), request.getPrefetch());
+        if (fetch == null || !repeated) {
             dropDigest(peer, request.getDigest());
-            fetch = new TrackedFetch(peer, request, scheduler.getNanos());
+            fetch = new TrackedFetch(peer, request);
             peer.fetches.put(request.getDigest(), fetch);
             getHolders(request.getDigest()).fetches.put(peer.address, fetch);
         }
         if (request.getStoreFailed()) {
+            fetch.storeFailed = true;
             fetch.excludedPeers.clear();
         }
         for (String address : request.getFailedPeersList()) {
@@ -197,8 +187,6 @@ public final class Tracker implements AutoCloseable {
         fetch.peers.clear();
         fetch.readsStore = false;
         fetch.leaf = false;
-        storeReaders.remove(fetch);
-        permitQueue.remove(fetch);
     }
 
     private void addSource(TrackedFetch fetch, String address) {
@@ -209,7 +197,6 @@ public final class Tracker implements AutoCloseable {
 
     private void planSources(TrackedFetch fetch, boolean repeated, boolean mayBeLeaf) {
         List<String> previousPeers = List.copyOf(fetch.peers);
-        boolean hadPermit = storeReaders.contains(fetch);
         clearSources(fetch);
         Holders holders = getHolders(fetch.digest);
         if (repeated) {
@@ -232,14 +219,6 @@ public final class Tracker implements AutoCloseable {
             fetch.depth = parent == null ? 0 : selector.getDepth(parent) + 1;
         }
         fetch.sparePeers = selector.selectSpares();
-        if (fetch.readsStore) {
-            if (hadPermit || (permitQueue.isEmpty() && hasFreePermit())) {
-                storeReaders.add(fetch);
-            } else {
-                permitQueue.add(fetch);
-                permitQueue.sort(Comparator.comparingInt(queued -> queued.rank));
-            }
-        }
         sendSources(fetch);
     }
 
@@ -252,7 +231,7 @@ public final class Tracker implements AutoCloseable {
         selector.filterEligible(previousPeers).stream()
                 .limit(2 * SWARM_DEGREE)
                 .forEach(address -> addSource(fetch, address));
-        fetch.readsStore = !selector.hasOrigin();
+        fetch.readsStore = selector.needsStoreReader();
         // A fetch that stalls although none of its peers failed may be cut off from every origin.
         boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
         Peer origin = selector.selectIdlePeer(true, stalled ? Integer.MAX_VALUE : SWARM_DEGREE);
@@ -360,39 +339,13 @@ public final class Tracker implements AutoCloseable {
         getUploadCounts(fetch).computeIfPresent(address, (unused, count) -> count > 1 ? count - 1 : null);
     }
 
-    private boolean hasFreePermit() {
-        long nowNanos = scheduler.getNanos();
-        return storeReaders.stream()
-                        .filter(reader -> reader.worker.isUsable(nowNanos))
-                        .limit(STORE_PERMITS)
-                        .count()
-                < STORE_PERMITS;
-    }
-
-    private void grantPermits() {
-        boolean free = !permitQueue.isEmpty() && hasFreePermit();
-        for (TrackedFetch fetch : List.copyOf(permitQueue)) {
-            if (free || fetch.isCritical() || scheduler.getNanos() - fetch.startNanos >= MAX_PERMIT_WAIT_NANOS) {
-                permitQueue.remove(fetch);
-                storeReaders.add(fetch);
-                sendSources(fetch);
-                free = hasFreePermit();
-            }
-        }
-    }
-
     private void sendSources(TrackedFetch fetch) {
         fetch.worker.sender.accept(TrackerReply.newBuilder()
                 .setDigest(fetch.digest)
                 .addAllPeers(fetch.peers)
-                .setStorePermitted(storeReaders.contains(fetch))
+                .setStorePermitted(fetch.readsStore)
                 .addAllSparePeers(fetch.sparePeers)
                 .setLeaf(fetch.leaf)
                 .build());
-    }
-
-    @Override
-    public void close() {
-        permitTimer.cancel();
     }
 }

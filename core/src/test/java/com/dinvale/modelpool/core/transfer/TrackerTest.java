@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TrackerTest {
     private static final String DIGEST = "artifact";
@@ -197,27 +199,38 @@ class TrackerTest {
     }
 
     @Test
-    void permitsGoByPriorityAndNobodyWaitsForLong() {
-        for (int index = 0; index < Tracker.STORE_PERMITS; index++) {
-            requestSources(
-                    addWorker("reader-" + index),
-                    createRequest(TransferScheme.CHAIN).setDigest("digest-" + index));
-        }
-        for (Priority priority : List.of(Priority.BULK, Priority.STANDARD, Priority.CRITICAL)) {
-            requestSources(
-                    addWorker(priority.name()),
-                    createRequest(TransferScheme.CHAIN)
-                            .setDigest(priority.name())
-                            .setPriority(priority));
-            assertThat(replies.get(priority.name()).getStorePermitted()).isEqualTo(priority == Priority.CRITICAL);
-        }
-        reportCached("CRITICAL", "CRITICAL");
-        reportCached("reader-0", "digest-0");
-        assertThat(replies.get("STANDARD").getStorePermitted()).isTrue();
-        assertThat(replies.get("BULK").getStorePermitted()).isFalse();
+    void storeFeedsASwarmWhoseSeedsAreAllProtectedUntilItFails() {
+        IntStream.range(0, 3).forEach(index -> reportCached(protectWorker(addWorker("protected-" + index)), DIGEST));
+        startFetches(TransferScheme.SWARM, 0, 30);
+        assertThat(replies.keySet())
+                .filteredOn(id -> replies.get(id).getStorePermitted())
+                .containsExactly("worker-0");
 
-        scheduler.advanceBy(Tracker.MAX_PERMIT_WAIT_NANOS);
-        assertThat(replies.get("BULK").getStorePermitted()).isTrue();
+        requestSources("worker-0", createRequest(TransferScheme.SWARM).setStoreFailed(true));
+        assertThat(replies.get("worker-0").getStorePermitted()).isFalse();
+        assertThat(replies.get("worker-0").getPeersList()).anyMatch(id -> id.startsWith("protected"));
+    }
+
+    @Test
+    void chainPrefersAnUnprotectedSeed() {
+        reportCached(protectWorker(addWorker("protected")), DIGEST);
+        startFetches(TransferScheme.CHAIN, 1, 5);
+        assertThat(listUploaders()).doesNotContain("protected");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHAIN", "SWARM"})
+    void loadThatJoinsAPrefetchDependsOnNoPrefetch(TransferScheme scheme) {
+        SourceRequest.Builder load = createRequest(scheme).setPriority(Priority.BULK);
+        IntStream.range(0, 20)
+                .forEach(index -> requestSources(
+                        addWorker("worker-" + index), load.clone().setPrefetch(true)));
+        List<String> loading = List.of("worker-12", "worker-3", "worker-19");
+        loading.forEach(id -> requestSources(id, load));
+        assertThat(loading)
+                .allSatisfy(id -> assertThat(replies.get(id).getPeersList()).isSubsetOf(loading));
+        assertThat(replies.get("worker-12").getStorePermitted()).isTrue();
+        assertThat(replies.keySet()).allMatch(id -> reachesOrigin(id, new HashSet<>()));
     }
 
     @Test

@@ -1,0 +1,57 @@
+package com.dinvale.modelpool.core.transfer;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the transfer thread to the CPU time that a worker's reserves are not using. Priorities cannot do that: with an
+ * equal one the thread takes half of a busy slot, and with a lower one unreserved requests starve it
+ * (journal/transfer-pacing.md). {@link #setShare} may be called from any thread; the rest is confined to that thread.
+ */
+public final class CpuBudget {
+    /** A fully reserved worker still makes progress, at about 10 MB/s. */
+    static final double MIN_SHARE = 0.02;
+
+    /** The limit on both credit and debt. It covers the chunks in flight, and lets a small artifact pass at once. */
+    static final long BURST_NANOS = 50_000_000;
+
+    /** The share may rise during a wait. */
+    private static final long MAX_WAIT_NANOS = 100_000_000;
+
+    private final LongSupplier threadCpuNanos;
+    private volatile double share = 1;
+    private boolean metering;
+    private long sampleNanos;
+    private long sampleCpuNanos;
+    private double creditNanos;
+
+    public CpuBudget(LongSupplier threadCpuNanos) {
+        this.threadCpuNanos = threadCpuNanos;
+    }
+
+    /** A {@code cpuCount} of 1 or more means no limit. */
+    public void setShare(double cpuCount) {
+        share = Math.max(MIN_SHARE, cpuCount);
+    }
+
+    public boolean isLimited() {
+        return share < 1;
+    }
+
+    /** Returns how long to wait before asking again, or 0 if a transfer of {@code priority} may continue. */
+    public long getWaitNanos(FetchPriority priority, long nowNanos) {
+        double currentShare = share;
+        if (currentShare >= 1 || priority == FetchPriority.CRITICAL) {
+            metering &= currentShare < 1;
+            return 0;
+        }
+        long cpuNanos = threadCpuNanos.getAsLong();
+        if (metering) {
+            double earnedNanos = currentShare * (nowNanos - sampleNanos) - (cpuNanos - sampleCpuNanos);
+            creditNanos = Math.clamp(creditNanos + earnedNanos, -BURST_NANOS, BURST_NANOS);
+        }
+        metering = true;
+        sampleNanos = nowNanos;
+        sampleCpuNanos = cpuNanos;
+        return creditNanos >= 0 ? 0 : Math.clamp((long) (-creditNanos / currentShare), 1_000_000, MAX_WAIT_NANOS);
+    }
+}

@@ -1,0 +1,27 @@
+package com.dinvale.modelpool.core.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CpuBudgetTest {
+    private static final long CHUNK_CPU_NANOS = 3_000_000;
+
+    private long cpuNanos;
+
+    @ParameterizedTest
+    @CsvSource({"BULK, 0.25, 0.25", "PREFETCH, -0.5, 0.02", "STANDARD, 1.5, 1", "CRITICAL, 0, 1"})
+    void busyTransferThreadGetsItsShare(FetchPriority priority, double spareCpus, double expectedShare) {
+        CpuBudget budget = new CpuBudget(() -> cpuNanos);
+        budget.setShare(spareCpus);
+        long nowNanos = 0;
+        while (nowNanos < 60_000_000_000L) {
+            long waitNanos = budget.getWaitNanos(priority, nowNanos);
+            cpuNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : 0;
+            nowNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : waitNanos;
+        }
+        assertThat((double) cpuNanos / nowNanos).isCloseTo(expectedShare, withinPercentage(2));
+    }
+}

@@ -1,0 +1,44 @@
+package com.dinvale.modelpool.worker;
+
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import java.util.List;
+
+/**
+ * What a worker's reserves leave for artifact transfers.
+ *
+ * @param spareCpus the CPUs that are neither exclusive nor busy with a reserved share now
+ * @param protectedWorker whether other workers should do the uploads
+ */
+record ReserveGuard(double spareCpus, boolean protectedWorker) {
+    static final long UPDATE_PERIOD_NANOS = 100_000_000;
+
+    /** Transfers also cost kernel time outside their own threads, which this margin on the shares covers. */
+    private static final double SHARE_MARGIN = 1.1;
+
+    /** An upload at the rate of a gigabit link takes about this many CPUs with TLS. */
+    private static final double MIN_UPLOADER_CPUS = 0.5;
+
+    /** With two CPUs beyond its slots, a worker has one for the transfer loop and one for hashing at any time. */
+    static boolean isNeeded(int cpuCount, int slotCount) {
+        return cpuCount < slotCount + 2;
+    }
+
+    static ReserveGuard evaluate(int cpuCount, int slotCount, List<ReplicaStatus> replicas, int busySlotCount) {
+        int exclusiveCount = 0;
+        double reservedShare = 0;
+        for (ReplicaStatus replica : replicas) {
+            if (replica.getState() == ReplicaState.READY) {
+                exclusiveCount += replica.getExclusiveSlots();
+                reservedShare += replica.getReservedShare();
+            }
+        }
+        // With fewer CPUs than slots, each slot has only a part of one.
+        double cpusPerSlot = Math.min(1, (double) cpuCount / slotCount);
+        double spareCpus =
+                cpuCount - cpusPerSlot * (exclusiveCount + SHARE_MARGIN * Math.min(reservedShare, busySlotCount));
+        double unreservedCpus = cpuCount - cpusPerSlot * (exclusiveCount + reservedShare);
+        return new ReserveGuard(
+                spareCpus, (exclusiveCount > 0 && cpuCount <= slotCount) || unreservedCpus < MIN_UPLOADER_CPUS);
+    }
+}

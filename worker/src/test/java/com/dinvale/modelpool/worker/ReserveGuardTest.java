@@ -1,0 +1,38 @@
+package com.dinvale.modelpool.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReserveGuardTest {
+    @ParameterizedTest
+    @CsvSource({
+        "READY, 0, 1.75, 2, 0.075, true",
+        "READY, 0, 1.75, 0, 2, true",
+        "READY, 0, 0.25, 2, 1.725, false",
+        "READY, 1, 0, 2, 1, true",
+        "READY, 1, 0.5, 1, 0.45, true",
+        "FETCHING, 1, 0.5, 2, 2, false"
+    })
+    void transfersGetWhatTheServingReservesOfATwoCpuWorkerLeave(
+            ReplicaState state,
+            int exclusiveSlots,
+            double share,
+            int busySlots,
+            double spareCpus,
+            boolean protectedWorker) {
+        ReplicaStatus replica = ReplicaStatus.newBuilder()
+                .setState(state)
+                .setExclusiveSlots(exclusiveSlots)
+                .setReservedShare(share)
+                .build();
+        ReserveGuard guard = ReserveGuard.evaluate(2, 2, List.of(replica), busySlots);
+        assertThat(guard.spareCpus()).isCloseTo(spareCpus, within(1e-9));
+        assertThat(guard.protectedWorker()).isEqualTo(protectedWorker);
+    }
+}
