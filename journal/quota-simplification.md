@@ -67,7 +67,9 @@ this was wrong. Refusals at gateways without a fault, at a fifth of the quota:
 | A hold only after the whole bucket was short | 0 | 34 | 0 | 27 |
 | Loans relax when the collection ends, not at the next tick | 0 | 21 | 0 | 2 |
 
-There were 0.4 to 1 million decisions in each cell. Rate 40 has shares of 2.5 tokens, below the documented 4. The hold only
+There were 0.4 to 1 million decisions in each cell. Rate 40 has shares of 2.5 tokens, below the documented 4, and so has the last column,
+which I first added to `QuotaFaultTest` by mistake. With shares of exactly 4 tokens (4 and 8 gateways, 100 seeds each), there are
+11 refusals without the headroom and none with it; those cases are in the test. The hold only
 after a whole shortage made loans flap at 83 to 90% of the quota (30 to 3,347 messages/s with 40 gateways); staying under
 high pressure above two thirds of the quota brought that to 189.
 

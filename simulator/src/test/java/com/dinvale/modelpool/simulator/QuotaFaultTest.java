@@ -44,7 +44,7 @@ class QuotaFaultTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 100", "3, 100", "3, 200", "6, 100", "8, 100", "8, 200"})
+    @CsvSource({"2, 100", "3, 100", "3, 200", "4, 64", "6, 100", "8, 128", "8, 200"})
     void sequenceOfRandomFaultsRefusesNothing(int gatewayCount, double quotaRate) {
         for (int seed = 0; seed < 20; seed++) {
             GatewayFaultExperiment experiment = new GatewayFaultExperiment(seed, gatewayCount, MODEL_COUNT, quotaRate);
