@@ -1,0 +1,134 @@
+package com.dinvale.modelpool.client.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.dinvale.modelpool.api.Address;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Sends calls in turn to the gateways that are not avoided, in virtual time that counts milliseconds. */
+class SlownessDetectorTest {
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    private enum ModelLatency {
+        STEADY(random -> 32 + random.nextExponential()),
+        QUEUED(random -> 100 + 150 * random.nextExponential()),
+        BIMODAL(random -> random.nextInt(10) == 0 ? 400 : 30 + random.nextExponential()),
+        HEAVY_TAIL(random -> 50 * Math.exp(1.1 * random.nextGaussian()));
+
+        final ToDoubleFunction<SplittableRandom> millis;
+
+        ModelLatency(ToDoubleFunction<SplittableRandom> millis) {
+            this.millis = millis;
+        }
+    }
+
+    private interface Delay {
+        double getMillis(int gatewayIndex, double nowMillis);
+    }
+
+    private record Reply(double endMillis, double latencyMillis, Address gateway) {}
+
+    private final SlownessDetector detector = new SlownessDetector();
+    private final LatencySeries series = new LatencySeries();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final PriorityQueue<Reply> replies = new PriorityQueue<>(Comparator.comparingDouble(Reply::endMillis));
+    private List<Address> gateways;
+    private double nowMillis;
+    private int nextIndex;
+
+    private static long toNanos(double millis) {
+        return (long) (millis * 1e6);
+    }
+
+    private void addGateways(int gatewayCount) {
+        gateways = IntStream.range(0, gatewayCount)
+                .mapToObj(index -> new Address("gateway", index))
+                .toList();
+        gateways.forEach(gateway -> detector.addGateway(gateway, 0));
+    }
+
+    private boolean isAvoided(int index) {
+        return detector.isAvoided(gateways.get(index), toNanos(nowMillis));
+    }
+
+    /** Returns the share of the calls that each gateway got. */
+    private double[] sendCalls(double seconds, double rate, ModelLatency latency, Delay delay) {
+        double[] shares = new double[gateways.size()];
+        for (int count = 0; count < seconds * rate; count++) {
+            nowMillis += 1000 / rate * random.nextExponential();
+            while (!replies.isEmpty() && replies.peek().endMillis() <= nowMillis) {
+                Reply reply = replies.remove();
+                detector.recordCall(reply.gateway(), series, toNanos(reply.latencyMillis()), toNanos(reply.endMillis()));
+            }
+            do {
+                nextIndex = (nextIndex + 1) % gateways.size();
+            } while (isAvoided(nextIndex));
+            shares[nextIndex] += 1 / (seconds * rate);
+            double latencyMillis = latency.millis.applyAsDouble(random) + delay.getMillis(nextIndex, nowMillis);
+            replies.add(new Reply(nowMillis + latencyMillis, latencyMillis, gateways.get(nextIndex)));
+        }
+        return shares;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 750, 10", "4, 750, 10", "4, 100, 20", "40, 3000, 10"})
+    void slowGatewayLosesItsCallsWithinASecondAndGetsThemBack(int gatewayCount, int rate, int delayMillis) {
+        addGateways(gatewayCount);
+        Delay firstIsSlow = (index, now) -> index == 0 ? delayMillis : 0;
+        sendCalls(5, rate, ModelLatency.STEADY, (index, now) -> 0);
+        sendCalls(1, rate, ModelLatency.STEADY, firstIsSlow);
+        assertThat(isAvoided(0)).isTrue();
+        assertThat(sendCalls(60, rate, ModelLatency.STEADY, firstIsSlow)[0]).isLessThan(0.01);
+        sendCalls(16, rate, ModelLatency.STEADY, (index, now) -> 0);
+        assertThat(sendCalls(5, rate, ModelLatency.STEADY, (index, now) -> 0)[0]).isGreaterThan(0.95 / gatewayCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void equalGatewaysKeepTheirCalls(ModelLatency latency) {
+        addGateways(4);
+        double[] shares = sendCalls(600, 1000, latency, (index, now) -> 0);
+        assertThat(shares).containsExactly(new double[] {0.25, 0.25, 0.25, 0.25}, within(0.01));
+    }
+
+    @Test
+    void slownessOfTheWholePoolCountsAgainstNoGateway() {
+        addGateways(4);
+        sendCalls(60, 1000, ModelLatency.STEADY, (index, now) -> now % 4000 < 2000 ? 0 : 100);
+        sendCalls(60, 1000, ModelLatency.STEADY, (index, now) -> now % 5000 / 10);
+        assertThat(detector.getAvoidanceCount()).isZero();
+    }
+
+    @Test
+    void avoidsAtMostHalfOfTheGateways() {
+        addGateways(4);
+        for (int round = 0; round < 100; round++) {
+            sendCalls(0.1, 1000, ModelLatency.STEADY, (index, now) -> index == 0 ? 0 : 50);
+            assertThat(IntStream.range(0, 4).filter(this::isAvoided).count()).isLessThanOrEqualTo(2);
+        }
+        assertThat(detector.getAvoidanceCount()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void pingsConfirmASuspicionThatOneCallHasRaised() {
+        addGateways(2);
+        sendCalls(100, 1, ModelLatency.STEADY, (index, now) -> 0);
+        assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis))).isFalse();
+        detector.recordCall(gateways.get(0), series, toNanos(55), toNanos(nowMillis));
+        for (int count = 0; count < 10; count++, nowMillis += 30) {
+            assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis))).isTrue();
+            detector.recordPing(gateways.get(1), toNanos(0.2), toNanos(nowMillis));
+            detector.recordPing(gateways.get(0), toNanos(20), toNanos(nowMillis));
+        }
+        assertThat(isAvoided(0)).isTrue();
+    }
+}
