@@ -67,8 +67,13 @@ public final class GatewayNode implements RunningNode {
                         settings.maxConnectionAge()),
                 new GatewayEndpoints(
                         () -> backend.isReady() && !backend.getCoordination().isEjected(),
-                        new NodeEndpoints(
-                                node.security(), backend::isReady, registry -> bindMeters(unboundMeters, registry))));
+                        new DirectoryEndpoint(
+                                loop,
+                                backend.getCoordination()::createDirectory,
+                                new NodeEndpoints(
+                                        node.security(),
+                                        backend::isReady,
+                                        registry -> bindMeters(unboundMeters, registry)))));
         unboundMeters.add(frontend);
         loop.execute(() -> backend.getCoordination().setPeerReturnListener(frontend::rebalanceConnections));
         Thread.ofPlatform()

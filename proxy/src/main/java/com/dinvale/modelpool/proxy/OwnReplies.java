@@ -1,8 +1,7 @@
 package com.dinvale.modelpool.proxy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
@@ -15,7 +14,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.HttpConversionUtil;
-import java.util.HexFormat;
 
 /** Encodes the replies that the proxy gives itself, as a gateway would. */
 final class OwnReplies {
@@ -32,7 +30,7 @@ final class OwnReplies {
                 .set(Outcome.OUTCOME_HEADER, reason.getOutcome().getHeaderValue())
                 .set(Outcome.REASON_HEADER, reason.name());
         if (!failure.fallback().isEmpty()) {
-            headers.set(Outcome.FALLBACK_HEADER, encodeText(failure.fallback()));
+            headers.set(Outcome.FALLBACK_HEADER, HeaderValues.encodeText(failure.fallback()));
         }
         if (reason.getOutcome() == Outcome.OVERLOAD && grpc) {
             headers.setInt(WireHeaders.PUSHBACK, failure.retryAfterMillis());
@@ -45,8 +43,9 @@ final class OwnReplies {
     }
 
     static GatewayResponse encodeGrpcStatus(int status, String message) {
-        Http2Headers headers =
-                createGrpcHeaders().setInt(WireHeaders.STATUS, status).set(WireHeaders.MESSAGE, encodeText(message));
+        Http2Headers headers = createGrpcHeaders()
+                .setInt(WireHeaders.STATUS, status)
+                .set(WireHeaders.MESSAGE, HeaderValues.encodeText(message));
         return new GatewayResponse(headers, Unpooled.EMPTY_BUFFER, null);
     }
 
@@ -64,18 +63,5 @@ final class OwnReplies {
 
     static GatewayResponse convertResponse(FullHttpResponse response) {
         return new GatewayResponse(HttpConversionUtil.toHttp2Headers(response, false), response.content(), null);
-    }
-
-    /** Percent-encodes what a header value cannot hold. */
-    private static String encodeText(String text) {
-        StringBuilder encoded = new StringBuilder(text.length());
-        for (byte next : text.strip().getBytes(UTF_8)) {
-            if (next >= ' ' && next <= '~' && next != '%') {
-                encoded.append((char) next);
-            } else {
-                encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(next));
-            }
-        }
-        return encoded.toString();
     }
 }

@@ -40,6 +40,10 @@ final class ProxyMetrics implements MeterBinder {
                 .register(registry);
         for (boolean critical : new boolean[] {true, false}) {
             String lane = critical ? "critical" : "shared";
+            Gauge.builder(PREFIX + "gateways.known", router, readCount(critical, GatewayCounts::knownCount))
+                    .description("Gateways that are configured or discovered")
+                    .tag("lane", lane)
+                    .register(registry);
             Gauge.builder(PREFIX + "gateways.ready", router, readCount(critical, GatewayCounts::readyCount))
                     .description("Gateways that are connected and ready")
                     .tag("lane", lane)

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.BodyBuffer;
@@ -99,7 +100,7 @@ final class RelayedCall implements ReplyListener {
             AsciiString name = AsciiString.of(header.getKey());
             headerBytes += name.length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
             if (name.equals(WireHeaders.TIMEOUT)) {
-                headerTimeoutNanos = WireHeaders.parseTimeoutNanos(header.getValue());
+                headerTimeoutNanos = HeaderValues.parseTimeoutNanos(header.getValue());
             } else if (name.byteAt(0) != ':' && !name.equals(HttpHeaderNames.EXPECT)) {
                 fields.add(name);
                 fields.add(AsciiString.of(header.getValue()));

@@ -62,7 +62,7 @@ final class Gateway {
     }
 
     boolean isConnecting() {
-        return small.connection.isConnecting() || large.connection.isConnecting();
+        return small.isConnecting() || large.isConnecting();
     }
 
     boolean isSilent() {
@@ -131,6 +131,11 @@ final class Gateway {
             connection = openConnection();
         }
 
+        /** False during a backoff, when the last attempt to connect has failed. */
+        boolean isConnecting() {
+            return connection.isConnecting() || (established && connection.isRetired());
+        }
+
         private GatewayConnection openConnection() {
             GatewayConnection opened = GatewayConnection.create(this, context.clock());
             openedNanos = System.nanoTime();
@@ -164,14 +169,12 @@ final class Gateway {
             if (removed) {
                 return;
             }
-            if (established && System.nanoTime() - openedNanos > TimeUnit.MILLISECONDS.toNanos(MIN_RECONNECT_MILLIS)) {
-                // A gateway limits the age of connections, so calls must find the successor already on its way.
-                reconnect();
-            } else {
-                long delayMillis = ThreadLocalRandom.current().nextLong(reconnectMillis / 2, reconnectMillis);
-                reconnectMillis = Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS);
-                context.loop().schedule(this::reconnect, delayMillis, TimeUnit.MILLISECONDS);
-            }
+            // A gateway limits the age of connections, so one that has worked is replaced without a backoff.
+            long delayMillis = established
+                    ? MIN_RECONNECT_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos)
+                    : ThreadLocalRandom.current().nextLong(reconnectMillis / 2, reconnectMillis);
+            reconnectMillis = Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS);
+            context.loop().schedule(this::reconnect, delayMillis, TimeUnit.MILLISECONDS);
             context.onChange().run();
         }
 

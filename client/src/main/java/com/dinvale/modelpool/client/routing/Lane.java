@@ -91,7 +91,8 @@ final class Lane {
         long avoidedCount = ready.stream()
                 .filter(gateway -> gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos))
                 .count();
-        return new GatewayCounts(ready.size(), (int) avoidedCount, detector.getAvoidanceCount());
+        return new GatewayCounts(
+                selector.getGateways().size(), ready.size(), (int) avoidedCount, detector.getAvoidanceCount());
     }
 
     private void onConnectionChanged() {

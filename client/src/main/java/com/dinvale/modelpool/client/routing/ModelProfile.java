@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
@@ -21,6 +22,6 @@ record ModelProfile(boolean isKnown, boolean critical, long deadlineNanos, Strin
                         true,
                         headers.contains("modelpool-priority", "critical"),
                         TimeUnit.MICROSECONDS.toNanos(deadlineMicros),
-                        WireHeaders.decodeText(headers.get(Outcome.FALLBACK_HEADER)));
+                        HeaderValues.decodeText(headers.get(Outcome.FALLBACK_HEADER)));
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.client.routing;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
@@ -144,7 +145,8 @@ final class RoutedCall {
         long timeoutNanos = attemptCount > 0 && model.profile.isKnown() ? getTimeoutNanos() : request.timeoutNanos();
         if (timeoutNanos != GatewayRequest.NO_TIMEOUT) {
             fields.add(WireHeaders.TIMEOUT);
-            fields.add(WireHeaders.formatTimeout(timeoutNanos - (System.nanoTime() - request.startNanos())));
+            fields.add(new AsciiString(
+                    HeaderValues.formatTimeout(timeoutNanos - (System.nanoTime() - request.startNanos()))));
         }
         if (duplicate) {
             fields.add(WireHeaders.DUPLICATE);

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Sends calls in turn to the gateways that are not avoided, in virtual time that counts milliseconds. */
 class SlownessDetectorTest {
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
-    private enum ModelLatency {
+    enum ModelLatency {
         STEADY(random -> 32 + random.nextExponential()),
         QUEUED(random -> 100 + 150 * random.nextExponential()),
         BIMODAL(random -> random.nextInt(10) == 0 ? 400 : 30 + random.nextExponential()),
@@ -67,7 +67,8 @@ class SlownessDetectorTest {
             nowMillis += 1000 / rate * random.nextExponential();
             while (!replies.isEmpty() && replies.peek().endMillis() <= nowMillis) {
                 Reply reply = replies.remove();
-                detector.recordCall(reply.gateway(), series, toNanos(reply.latencyMillis()), toNanos(reply.endMillis()));
+                detector.recordCall(
+                        reply.gateway(), series, toNanos(reply.latencyMillis()), toNanos(reply.endMillis()));
             }
             do {
                 nextIndex = (nextIndex + 1) % gateways.size();
@@ -89,7 +90,8 @@ class SlownessDetectorTest {
         assertThat(isAvoided(0)).isTrue();
         assertThat(sendCalls(60, rate, ModelLatency.STEADY, firstIsSlow)[0]).isLessThan(0.01);
         sendCalls(16, rate, ModelLatency.STEADY, (index, now) -> 0);
-        assertThat(sendCalls(5, rate, ModelLatency.STEADY, (index, now) -> 0)[0]).isGreaterThan(0.95 / gatewayCount);
+        assertThat(sendCalls(5, rate, ModelLatency.STEADY, (index, now) -> 0)[0])
+                .isGreaterThan(0.95 / gatewayCount);
     }
 
     @ParameterizedTest
@@ -125,7 +127,8 @@ class SlownessDetectorTest {
         assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis))).isFalse();
         detector.recordCall(gateways.get(0), series, toNanos(55), toNanos(nowMillis));
         for (int count = 0; count < 10; count++, nowMillis += 30) {
-            assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis))).isTrue();
+            assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis)))
+                    .isTrue();
             detector.recordPing(gateways.get(1), toNanos(0.2), toNanos(nowMillis));
             detector.recordPing(gateways.get(0), toNanos(20), toNanos(nowMillis));
         }

@@ -1,9 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
@@ -14,11 +12,8 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Parses and creates the headers and trailers of gRPC. Confined to one event loop. */
 final class GrpcHeaders {
@@ -34,7 +29,6 @@ final class GrpcHeaders {
     private static final AsciiString STATUS = AsciiString.cached("grpc-status");
     private static final AsciiString MESSAGE = AsciiString.cached("grpc-message");
     private static final AsciiString OK = HttpResponseStatus.OK.codeAsText();
-    private static final int MAX_TIMEOUT_DIGITS = 8;
 
     static final Http2Headers RESPONSE = ReadOnlyHttp2Headers.serverHeaders(
             false, OK, HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE, ACCEPT_ENCODING, ACCEPTED_ENCODINGS);
@@ -45,29 +39,6 @@ final class GrpcHeaders {
 
     /** A flood repeats one refusal, so the last one of each reason is kept in encoded form. */
     private final Map<Reason, EncodedFailure> lastFailures = new EnumMap<>(Reason.class);
-
-    /** Returns {@link Long#MAX_VALUE} if there is no {@code grpc-timeout}. */
-    static long parseTimeoutNanos(@Nullable CharSequence text) {
-        if (text == null) {
-            return Long.MAX_VALUE;
-        }
-        int digitCount = text.length() - 1;
-        long value = digitCount < 1 || digitCount > MAX_TIMEOUT_DIGITS ? -1 : 0;
-        for (int index = 0; index < digitCount && value >= 0; index++) {
-            char digit = text.charAt(index);
-            value = digit >= '0' && digit <= '9' ? value * 10 + digit - '0' : -1;
-        }
-        TimeUnit unit = switch (value < 0 ? ' ' : text.charAt(digitCount)) {
-            case 'H' -> TimeUnit.HOURS;
-            case 'M' -> TimeUnit.MINUTES;
-            case 'S' -> TimeUnit.SECONDS;
-            case 'm' -> TimeUnit.MILLISECONDS;
-            case 'u' -> TimeUnit.MICROSECONDS;
-            case 'n' -> TimeUnit.NANOSECONDS;
-            default -> throw new InvalidInputException("grpc-timeout '" + text + "' is not 1 to 8 digits and a unit");
-        };
-        return unit.toNanos(value);
-    }
 
     static Http2Headers createUnimplemented(String message) {
         return ReadOnlyHttp2Headers.serverHeaders(
@@ -80,7 +51,7 @@ final class GrpcHeaders {
                 STATUS,
                 AsciiString.of("12"),
                 MESSAGE,
-                AsciiString.of(encodeText(message)));
+                AsciiString.of(HeaderValues.encodeText(message)));
     }
 
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */
@@ -110,30 +81,17 @@ final class GrpcHeaders {
                 STATUS,
                 Integer.toString(reason.getGrpcStatus()),
                 MESSAGE,
-                encodeText(failure.message()),
+                HeaderValues.encodeText(failure.message()),
                 Outcome.OUTCOME_HEADER,
                 reason.getOutcome().getHeaderValue(),
                 Outcome.REASON_HEADER,
                 reason.name()));
         if (!failure.fallback().isEmpty()) {
-            fields.addAll(List.of(Outcome.FALLBACK_HEADER, encodeText(failure.fallback())));
+            fields.addAll(List.of(Outcome.FALLBACK_HEADER, HeaderValues.encodeText(failure.fallback())));
         }
         if (reason.getOutcome() == Outcome.OVERLOAD) {
             fields.addAll(List.of(PUSHBACK, ""));
         }
         return fields.stream().map(AsciiString::of).toArray(AsciiString[]::new);
-    }
-
-    /** Percent-encodes what a header value cannot hold. */
-    static String encodeText(String text) {
-        StringBuilder encoded = new StringBuilder(text.length());
-        for (byte next : text.strip().getBytes(UTF_8)) {
-            if (next >= ' ' && next <= '~' && next != '%') {
-                encoded.append((char) next);
-            } else {
-                encoded.append('%').append(HexFormat.of().withUpperCase().toHexDigits(next));
-            }
-        }
-        return encoded.toString();
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import com.dinvale.modelpool.api.HeaderValues;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -18,14 +19,14 @@ record RequestHeaders(@Nullable String clientKey, long timeoutNanos, boolean dup
     static RequestHeaders parseHttp1(HttpHeaders headers) {
         return new RequestHeaders(
                 ClientKeys.parseKey(headers.get(HttpHeaderNames.AUTHORIZATION)),
-                GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
+                HeaderValues.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
                 headers.contains(DUPLICATE, "1", false));
     }
 
     static RequestHeaders parseHttp2(Http2Headers headers) {
         return new RequestHeaders(
                 ClientKeys.parseKey(headers.get(HttpHeaderNames.AUTHORIZATION)),
-                GrpcHeaders.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
+                HeaderValues.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
                 AsciiString.contentEquals(headers.get(DUPLICATE), "1"));
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -60,7 +61,7 @@ final class RestReplies {
 
     private static void addFallback(List<String> headers, String fallback) {
         if (!fallback.isEmpty()) {
-            headers.addAll(List.of(Outcome.FALLBACK_HEADER, GrpcHeaders.encodeText(fallback)));
+            headers.addAll(List.of(Outcome.FALLBACK_HEADER, HeaderValues.encodeText(fallback)));
         }
     }
 

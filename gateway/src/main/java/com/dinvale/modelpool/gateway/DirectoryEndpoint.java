@@ -1,0 +1,25 @@
+package com.dinvale.modelpool.gateway;
+
+import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.dinvale.modelpool.transport.http.HttpCall;
+import com.dinvale.modelpool.transport.http.HttpHandler;
+import com.dinvale.modelpool.transport.http.HttpReply;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Adds {@code /v2/gateways}, from which the Java client and the proxy learn of gateways that join or leave. */
+public record DirectoryEndpoint(Executor loop, Supplier<GatewayDirectory> directory, HttpHandler others)
+        implements HttpHandler {
+    @Override
+    public CompletableFuture<FullHttpResponse> handleCall(HttpCall call) {
+        if (!call.uri().rawPath().equals("/v2/gateways")) {
+            return others.handleCall(call);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> HttpReply.createResponse(
+                        200, "application/x-protobuf", directory.get().toByteArray()),
+                loop);
+    }
+}

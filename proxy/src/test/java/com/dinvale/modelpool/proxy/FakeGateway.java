@@ -1,0 +1,150 @@
+package com.dinvale.modelpool.proxy;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrame;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An HTTP/2 server that describes models and gateways, and echoes the body of any other request. */
+final class FakeGateway implements AutoCloseable {
+    record Arrival(Http2Headers headers, Channel connection) {}
+
+    final Address address;
+    final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+    final List<Channel> connections = new CopyOnWriteArrayList<>();
+    final AtomicInteger cancelCount = new AtomicInteger();
+    volatile long deadlineMillis = 60_000;
+    volatile GatewayDirectory directory =
+            GatewayDirectory.newBuilder().setReady(true).build();
+    volatile boolean holding;
+    /** The reason with which requests are refused, or null. */
+    volatile String refusal;
+
+    private final NodeLoop loop = new NodeLoop("fake-gateway");
+    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+
+    FakeGateway() {
+        Transport.Listener listener = new Transport(loop, Security.LOOPBACK)
+                .listen(new Address("127.0.0.1", 0), TlsCredentials.Usage.GRPC_SERVER, 100, this::addHandlers);
+        address = new Address("127.0.0.1", listener.getPort());
+    }
+
+    private void addHandlers(Channel channel) {
+        connections.add(channel);
+        channel.closeFuture().addListener(closed -> connections.remove(channel));
+        channel.pipeline()
+                .addLast(
+                        Http2FrameCodecBuilder.forServer()
+                                .gracefulShutdownTimeoutMillis(0)
+                                .decoderEnforceMaxRstFramesPerWindow(0, 0)
+                                .initialSettings(new Http2Settings().maxConcurrentStreams(4096))
+                                .build(),
+                        new Http2MultiplexHandler(new ChannelInitializer<>() {
+                            @Override
+                            protected void initChannel(Channel stream) {
+                                stream.pipeline().addLast(new StreamHandler());
+                            }
+                        }));
+    }
+
+    /** Blocks the event loop, as SIGSTOP does. */
+    void pause() {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        loop.execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+    }
+
+    void sendGoAway() {
+        connections.forEach(connection ->
+                connection.writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(1 << 20)));
+    }
+
+    long countDuplicates() {
+        return arrivals.stream()
+                .filter(arrival -> arrival.headers().contains("modelpool-duplicate"))
+                .count();
+    }
+
+    @Override
+    public void close() {
+        resumed.complete(null);
+        loop.close();
+    }
+
+    private final class StreamHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
+        private final ByteBuf body = Unpooled.buffer();
+        private Http2Headers request;
+        private boolean held;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
+            if (frame instanceof Http2HeadersFrame headers) {
+                request = headers.headers();
+            } else if (frame instanceof Http2DataFrame data) {
+                body.writeBytes(data.content());
+            }
+            if ((frame instanceof Http2HeadersFrame headers && headers.isEndStream())
+                    || (frame instanceof Http2DataFrame data && data.isEndStream())) {
+                answerRequest(context, request.path().toString());
+            }
+        }
+
+        private void answerRequest(ChannelHandlerContext context, String path) {
+            Http2Headers headers = new DefaultHttp2Headers().status("200");
+            if (path.equals("/v2/gateways")) {
+                writeReply(context, headers, Unpooled.wrappedBuffer(directory.toByteArray()));
+            } else if (path.endsWith("/ready")) {
+                headers.set("modelpool-priority", path.contains("critical") ? "critical" : "bulk")
+                        .setLong("modelpool-deadline-us", 1000 * deadlineMillis)
+                        .set("modelpool-fallback", "r%C3%A9vision");
+                writeReply(context, headers, Unpooled.EMPTY_BUFFER);
+            } else {
+                held = holding;
+                arrivals.add(new Arrival(request, context.channel().parent()));
+                if (refusal != null) {
+                    headers.status("429").set("modelpool-reason", refusal).set("retry-after", "1");
+                }
+                if (!held) {
+                    writeReply(context, headers.set("modelpool-worker", "worker-7"), body);
+                }
+            }
+        }
+
+        private static void writeReply(ChannelHandlerContext context, Http2Headers headers, ByteBuf content) {
+            context.write(new DefaultHttp2HeadersFrame(headers));
+            context.writeAndFlush(new DefaultHttp2DataFrame(content, true));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            cancelCount.addAndGet(held ? 1 : 0);
+        }
+    }
+}

@@ -1,0 +1,404 @@
+package com.dinvale.modelpool.proxy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.client.InferenceReply;
+import com.dinvale.modelpool.client.InferenceRequest;
+import com.dinvale.modelpool.client.ModelPoolClient;
+import com.dinvale.modelpool.transport.Security;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProxyTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int BUFFER_BYTES = 32 << 20;
+
+    @AutoClose
+    private final FakeGateway first = new FakeGateway();
+
+    @AutoClose
+    private final FakeGateway second = new FakeGateway();
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    private ProxyNode proxy;
+
+    private void startProxy(FakeGateway... gateways) {
+        startProxy("127.0.0.1", gateways);
+    }
+
+    private void startProxy(String host, FakeGateway... gateways) {
+        proxy = ProxyNode.start(new ProxySettings(
+                new Address(host, 0),
+                new Address(host, 0),
+                new Security(null, true),
+                false,
+                Stream.of(gateways).map(gateway -> gateway.address).toList(),
+                null,
+                true,
+                BUFFER_BYTES,
+                Duration.ZERO,
+                Duration.ZERO));
+        waitUntil(() -> readMetric("gateways_ready") == 2 * gateways.length);
+    }
+
+    @AfterEach
+    void stopProxy() {
+        if (proxy != null) {
+            waitUntil(() -> readMetric("buffered_bytes") == 0);
+            proxy.drainAndStop();
+        }
+        http.shutdownNow();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); LockSupport.parkNanos(2_000_000)) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+        }
+    }
+
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + proxy.getHttpPort() + path))
+                .timeout(TIMEOUT);
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString(ISO_8859_1));
+    }
+
+    private HttpRequest.Builder createInference(String model, String body) {
+        return createRequest("/v2/models/" + model + "/infer")
+                .POST(HttpRequest.BodyPublishers.ofString(body, ISO_8859_1));
+    }
+
+    private HttpResponse<String> infer(String model, String body) {
+        return sendRequest(createInference(model, body)).join();
+    }
+
+    private List<CompletableFuture<HttpResponse<String>>> startCalls(String model, int callCount) {
+        return IntStream.range(0, callCount)
+                .mapToObj(index -> sendRequest(createInference(model, "{}")))
+                .toList();
+    }
+
+    private double readMetric(String name) {
+        return sendRequest(createRequest("/metrics"))
+                .join()
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("modelpool_proxy_" + name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    private static void assertOwnReply(HttpResponse<String> response, Reason reason) {
+        assertThat(response.statusCode()).isEqualTo(reason.getHttpStatus());
+        assertThat(response.headers().map())
+                .containsEntry("modelpool-reason", List.of(reason.name()))
+                .containsEntry("modelpool-outcome", List.of(reason.getOutcome().getHeaderValue()));
+        assertThat(response.body()).startsWith("{\"error\":\"" + reason);
+    }
+
+    /** Sends {@code text}, closes the sending side, and returns all that the proxy answers. */
+    private String exchangeText(String text) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 70_000, 9 << 20})
+    void relaysBodiesAndHeadersUnchanged(int bodyBytes) {
+        startProxy(first);
+        byte[] body = new byte[bodyBytes];
+        new Random(1).nextBytes(body);
+        String text = new String(body, ISO_8859_1);
+        HttpResponse<String> response = sendRequest(createInference("bulk", text)
+                        .expectContinue(bodyBytes > 1000)
+                        .header("Authorization", "Bearer key")
+                        .header("traceparent", "00-ab-cd-01"))
+                .join();
+        assertThat(response.body().equals(text)).isTrue();
+        assertThat(response.headers().firstValue("modelpool-worker")).contains("worker-7");
+        assertThat(first.arrivals).singleElement().satisfies(arrival -> {
+            assertThat(arrival.headers().get("authorization")).hasToString("Bearer key");
+            assertThat(arrival.headers().get("traceparent")).hasToString("00-ab-cd-01");
+        });
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAfterAHalfClose() throws IOException {
+        startProxy(first, second);
+        assertThat(exchangeText("""
+                        POST http://pool/v2/models/bulk/infer HTTP/1.1\r
+                        Transfer-Encoding: chunked\r
+                        \r
+                        5\r
+                        first\r
+                        0\r
+                        \r
+                        GET /v2/health/live HTTP/1.1\r
+                        \r
+                        POST /v2/models/critical/infer HTTP/1.1\r
+                        Content-Length: 5\r
+                        \r
+                        third"""))
+                .containsSubsequence("200 OK", "first", "200 OK", "\"live\":true", "200 OK", "third");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'Content-Length: 99999999999', 413",
+        "'Content-Length: 10', 400",
+        "'Content-Length: ten', 400",
+        "'grpc-timeout: soon', 400",
+        "'Cookie: LONG', 413",
+        "'Via: LONGLONG', 413"
+    })
+    void refusesAMalformedRequestItself(String header, int expectedStatus) throws IOException {
+        startProxy(first);
+        String request = "POST /v2/models/bulk/infer HTTP/1.1\r\n" + header + "\r\n\r\n";
+        assertThat(exchangeText(request.replace("LONG", "x".repeat(7800))))
+                .startsWith("HTTP/1.1 " + expectedStatus)
+                .contains("modelpool-outcome: invalid");
+        assertThat(first.arrivals).isEmpty();
+    }
+
+    @Test
+    void offLoopbackRelaysOnlyRequestsWithAKey() {
+        startProxy("0.0.0.0", first);
+        assertOwnReply(infer("bulk", "{}"), Reason.UNAUTHENTICATED);
+        assertThat(sendRequest(createInference("bulk", "{}").header("Authorization", "Bearer key"))
+                        .join()
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void hedgesTheCallsOfAPausedGatewayAsDuplicates() {
+        startProxy(first, second);
+        first.pause();
+        assertThat(startCalls("critical", 40))
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+        assertThat(second.arrivals).hasSize(40);
+        assertThat(second.countDuplicates())
+                .isEqualTo((long) readMetric("duplicates"))
+                .isLessThan(40);
+    }
+
+    @Test
+    void hedgesTheCallsOfAGatewayThatAnswersOnlyPings() {
+        startProxy(first, second);
+        IntStream.range(0, 200).forEach(index -> infer("critical", "{}"));
+        first.holding = true;
+        assertThat(startCalls("critical", 60))
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+    }
+
+    @Test
+    void doesNotHedgeARequestThatIsSlowByItself() {
+        startProxy(first, second);
+        IntStream.range(0, 200).forEach(index -> infer("critical", "{}"));
+        waitUntil(() -> readMetric("gateways_avoided") == 0);
+        first.holding = true;
+        second.holding = true;
+        double duplicateCount = readMetric("duplicates");
+        assertOwnReply(infer("critical", "{\"parameters\": {\"timeout\": 2000000}}"), Reason.DEADLINE);
+        assertThat(readMetric("duplicates")).isEqualTo(duplicateCount);
+    }
+
+    @Test
+    void limitsDuplicatesToTheBudget() {
+        startProxy(first, second);
+        first.holding = true;
+        second.holding = true;
+        var replies = startCalls("bulk", 500);
+        waitUntil(() -> readMetric("calls") == replies.size());
+        first.close();
+        waitUntil(() -> readMetric("own_replies") > 0);
+        assertThat(readMetric("duplicates")).isBetween(100.0, 100.0 + replies.size() / 10.0);
+        second.close();
+        replies.forEach(reply -> assertOwnReply(reply.join(), Reason.DEADLINE));
+    }
+
+    @Test
+    void passesAnOverloadOnWithoutRetryingIt() {
+        startProxy(first, second);
+        first.refusal = "QUOTA_EXCEEDED";
+        second.refusal = "QUOTA_EXCEEDED";
+        for (int count = 0; count < 50; count++) {
+            assertThat(infer("bulk", "{}").headers().map()).containsEntry("retry-after", List.of("1"));
+        }
+        assertThat(readMetric("attempts") - readMetric("duplicates")).isEqualTo(50);
+    }
+
+    @Test
+    void aRefusalByOneGatewayIsNoDuplicate() {
+        startProxy(first, second);
+        first.refusal = "DRAINING";
+        waitUntil(() -> infer("bulk", "{}").statusCode() == 200 && !first.arrivals.isEmpty());
+        assertThat(second.countDuplicates()).isZero();
+    }
+
+    @Test
+    void givesTheModelsFallbackAtItsDeadlineOnBothProtocols() throws InterruptedException {
+        first.deadlineMillis = 300;
+        startProxy(first);
+        first.holding = true;
+        HttpResponse<String> response = infer("critical", "{}");
+        assertOwnReply(response, Reason.DEADLINE);
+        assertThat(response.body()).contains("within 300 ms");
+        assertThat(response.headers().firstValue("modelpool-fallback")).contains("r%C3%A9vision");
+        waitUntil(() -> first.cancelCount.get() == 1);
+
+        first.pause();
+        try (ModelPoolClient client = ModelPoolClient.builder(List.of(new Address("127.0.0.1", proxy.getGrpcPort())))
+                .setWarmupLimit(Duration.ZERO)
+                .build()) {
+            InferenceReply reply = client.infer(InferenceRequest.create(
+                    "critical", List.of(Tensor.createBytes("input", new byte[1 << 20])), TIMEOUT));
+            assertThat(reply).isInstanceOfSatisfying(InferenceReply.Fallback.class, fallback -> {
+                assertThat(fallback.failure().fallback()).isEqualTo("révision");
+                assertThat(fallback.failure().message()).contains("within 300 ms");
+            });
+        }
+    }
+
+    @Test
+    void withoutAGatewayIsUnreadyAndRefusesAtOnce() {
+        startProxy(first);
+        assertThat(sendRequest(createRequest("/v2/health/ready")).join().statusCode())
+                .isEqualTo(200);
+        first.close();
+        waitUntil(() -> sendRequest(createRequest("/v2/health/ready")).join().statusCode() == 503);
+        HttpResponse<String> response = infer("bulk", "{}");
+        assertOwnReply(response, Reason.NO_CAPACITY);
+        assertThat(response.body()).contains(first.address.toString());
+        assertThat(response.headers().firstValue("retry-after")).contains("1");
+    }
+
+    @Test
+    void criticalCallsHaveConnectionsAndBuffersOfTheirOwn() {
+        startProxy(first);
+        waitUntil(() -> {
+            infer("bulk", "{}");
+            infer("critical", "{}");
+            return !first.arrivals
+                    .getLast()
+                    .connection()
+                    .equals(first.arrivals.getFirst().connection());
+        });
+        String megabyte = "x".repeat(1 << 20);
+        first.arrivals.clear();
+        first.holding = true;
+        List<CompletableFuture<HttpResponse<String>>> held = new ArrayList<>();
+        do {
+            held.add(sendRequest(createInference("bulk", megabyte)));
+            waitUntil(() -> held.getLast().isDone() || first.arrivals.size() == held.size());
+        } while (!held.getLast().isDone());
+        assertOwnReply(held.getLast().join(), Reason.NO_CAPACITY);
+        first.holding = false;
+        assertThat(infer("critical", megabyte).statusCode()).isEqualTo(200);
+        assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
+        first.close();
+    }
+
+    @Test
+    void losesNoCallWhenTheOnlyGatewayRenewsItsConnections() {
+        startProxy(first);
+        for (int round = 0; round < 5; round++) {
+            List<Channel> previous = List.copyOf(first.connections);
+            first.sendGoAway();
+            waitUntil(() -> {
+                assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
+                return previous.stream().noneMatch(Channel::isOpen) && first.connections.size() == 4;
+            });
+            waitUntil(() -> readMetric("gateways_ready") == 2);
+        }
+    }
+
+    private static GatewayDirectory createDirectory(String clusterId, String id, Map<String, FakeGateway> members) {
+        GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
+                .setClusterId(clusterId)
+                .setGatewayId(id)
+                .setReady(true);
+        members.forEach((memberId, member) -> directory.putGrpcAddresses(memberId, member.address.toString()));
+        return directory.build();
+    }
+
+    @Test
+    void followsGatewaysThatJoinTurnUnreadyAndLeave() {
+        first.directory = createDirectory("pool", "first", Map.of("first", first));
+        startProxy(first);
+        Map<String, FakeGateway> both = Map.of("first", first, "second", second);
+        second.directory = createDirectory("pool", "second", both);
+        first.directory = createDirectory("pool", "first", both);
+        waitUntil(() -> infer("bulk", "{}").statusCode() == 200 && !second.arrivals.isEmpty());
+
+        first.directory = first.directory.toBuilder().setReady(false).build();
+        waitUntil(() -> readMetric("gateways_ready") == 2 && second.connections.size() == 4);
+        waitUntil(() -> {
+            first.arrivals.clear();
+            IntStream.range(0, 20).forEach(index -> infer("bulk", "{}"));
+            return first.arrivals.isEmpty();
+        });
+
+        second.close();
+        first.directory = createDirectory("pool", "first", Map.of("first", first));
+        waitUntil(() -> readMetric("gateways_known") == 2);
+    }
+
+    @Test
+    void sendsNoCallToAServerOfAnotherCluster() {
+        first.directory = createDirectory("pool", "first", Map.of("first", first, "second", second));
+        second.directory = createDirectory("another", "second", Map.of());
+        startProxy(first);
+        waitUntil(() -> second.connections.size() == 4);
+        IntStream.range(0, 200).forEach(index -> infer("bulk", "{}"));
+        assertThat(second.arrivals).isEmpty();
+    }
+
+    @Test
+    void givesAFallbackToTheCallsThatOutlastTheDrain() {
+        startProxy(first);
+        first.holding = true;
+        var replies = startCalls("bulk", 5);
+        waitUntil(() -> first.arrivals.size() == 5);
+        proxy.drainAndStop();
+        proxy = null;
+        replies.forEach(reply -> assertOwnReply(reply.join(), Reason.DEADLINE));
+    }
+}
