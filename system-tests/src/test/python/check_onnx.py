@@ -165,7 +165,8 @@ def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
         check_ranks(protocol, client, directory)
 
     check_steady_memory(client, directory)
-    expect_error(protocol, client, "greedy", {"shape": np.array([8000, 8000])})
+    expect_error(protocol, client, "greedy", {"shape": np.array([8000, 8000])}, "MODEL_FAILED", "memory of 16MiB")
+    compare_outputs(protocol, client, directory, "greedy", {"shape": np.array([3, 3])})
     compare_outputs(protocol, client, directory, "classifier", {"features": features})
     print("all outputs match")
 

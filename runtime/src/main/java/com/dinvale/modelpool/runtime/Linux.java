@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.runtime;
 
 import static com.dinvale.modelpool.api.Libc.findFunction;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dinvale.modelpool.api.Libc;
@@ -13,6 +14,10 @@ import java.util.BitSet;
 
 /** The Linux calls that the JDK lacks. A thread id of 0 is the calling thread. */
 public final class Linux {
+    public static final int SIGCONT = 18;
+    public static final int SIGSTOP = 19;
+
+    private static final int RLIMIT_DATA = 2;
     private static final int PR_SET_TIMERSLACK = 29;
     private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
     private static final int SCHED_ATTR_BYTES = 48;
@@ -21,11 +26,15 @@ public final class Linux {
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
     private static final int PRIO_PROCESS = 0;
     private static final int MIN_NICE = -20;
-    private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+    /** The low bits of the id of a thread's CPU clock, whose other bits are the complement of the thread id. */
+    private static final int THREAD_CPU_CLOCK = 6;
+
     private static final int O_CLOEXEC = 0x80000;
     private static final int CPU_MASK_WORDS = 64;
 
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
+    private static final MemorySegment KILL = findFunction("kill");
+    private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
     private static final MemorySegment SYSCALL = findFunction("syscall");
 
     private Linux() {}
@@ -35,10 +44,42 @@ public final class Linux {
         callFunction(findFunction("prctl"), PR_SET_TIMERSLACK, 1, 0);
     }
 
-    /** Returns the CPU time of the calling thread; {@code timespec} is scratch space of 16 bytes. */
-    static long getThreadCpuNanos(MemorySegment timespec) {
-        callFunction(CLOCK_GETTIME, CLOCK_THREAD_CPUTIME_ID, timespec.address(), 0);
-        return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
+    /** Returns the CPU time of a thread of this process. */
+    static long getThreadCpuNanos(int threadId) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
+            callFunction(CLOCK_GETTIME, (~threadId << 3) | THREAD_CPU_CLOCK, timespec.address(), 0);
+            return timespec.get(JAVA_LONG, 0) * 1_000_000_000 + timespec.get(JAVA_LONG, Long.BYTES);
+        }
+    }
+
+    /** Has no effect if the process has exited. */
+    public static void sendSignal(long pid, int signal) {
+        callFunction(KILL, pid, signal, 0);
+    }
+
+    /** Sets the soft {@code RLIMIT_DATA} of a process, within its hard limit. Has no effect if it has exited. */
+    public static void setDataLimit(long pid, long limitBytes) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment prlimit = findFunction("prlimit");
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            if (Libc.callFunction(prlimit, pid, RLIMIT_DATA, 0, limits.address()) == 0) {
+                long hardBytes = limits.getAtIndex(JAVA_LONG, 1);
+                limits.setAtIndex(JAVA_LONG, 0, hardBytes < 0 ? limitBytes : Math.min(limitBytes, hardBytes));
+                Libc.callFunction(prlimit, pid, RLIMIT_DATA, limits.address(), 0);
+            }
+        }
+    }
+
+    /** Returns the descriptors of the read end and the write end, which {@link #closeDescriptor} closes. */
+    public static int[] createPipe() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment descriptors = arena.allocate(JAVA_INT, 2);
+            if (callFunction(findFunction("pipe2"), descriptors.address(), O_CLOEXEC, 0) != 0) {
+                throw new IOException("cannot create a pipe");
+            }
+            return descriptors.toArray(JAVA_INT);
+        }
     }
 
     /** Returns the CPUs on which the calling thread may run. */
@@ -54,7 +95,7 @@ public final class Linux {
     public static boolean setAffinity(int threadId, BitSet cpus) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
-            return callFunction(findFunction("sched_setaffinity"), threadId, mask.byteSize(), mask.address()) == 0;
+            return callFunction(SCHED_SETAFFINITY, threadId, mask.byteSize(), mask.address()) == 0;
         }
     }
 

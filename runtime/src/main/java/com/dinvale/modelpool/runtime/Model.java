@@ -3,15 +3,15 @@ package com.dinvale.modelpool.runtime;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.util.List;
 
-/** A loaded model. The thread of every slot calls it, concurrently. */
+/** A loaded model. Every request thread calls it, concurrently. */
 interface Model {
     Signature getSignature();
 
     /**
      * Computes on the calling thread, and passes the outputs to {@code sink} once. The inputs match the signature; if
-     * their values are wrong, it throws {@code InvalidInputException}.
+     * their values are wrong, it throws {@code InvalidInputException}. It ends as soon as it can once {@code control} is cancelled.
      */
-    void runInference(List<Tensor> inputs, OutputSink sink);
+    void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink);
 
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();
@@ -21,9 +21,9 @@ interface Model {
         return 0;
     }
 
-    /** Returns how long after its arrival a request is answered at the earliest. */
-    default long getMinServiceNanos() {
-        return 0;
+    /** Returns whether requests spend their time in {@link RequestControl#waitForTimer} instead of computing. */
+    default boolean usesTimer() {
+        return false;
     }
 
     /** Receives outputs that are valid only during the call. */

@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A model process's blocking end of one {@link ModelProtocol} connection, confined to one thread. */
-final class ModelChannel {
+final class ModelChannel implements AutoCloseable {
     private static final int BUFFER_BYTES = 16 << 10;
     private static final int MAX_TEXT_LENGTH = 1000;
 
@@ -32,18 +32,18 @@ final class ModelChannel {
     /** A frame, whose body is valid until the next read. */
     record Frame(byte kind, ByteBuffer body) {}
 
-    ModelChannel(long launchId, int slotIndex) throws IOException {
+    ModelChannel(long launchId, int threadIndex, int threadId) throws IOException {
         socket = SocketChannel.open(UnixDomainSocketAddress.of(ModelProtocol.SOCKET_NAME));
-        startFrame(ModelProtocol.HELLO, 16).putLong(launchId).putInt(slotIndex).putInt(ThreadIds.getCurrent());
-        sendReply();
+        startFrame(ModelProtocol.HELLO, 16)
+                .putLong(launchId)
+                .putInt(threadIndex)
+                .putInt(threadId);
+        sendReply(0);
     }
 
-    /** Throws {@link EOFException} when the worker has closed the connection. */
+    /** Throws {@link EOFException} when the worker has closed the connection, and {@link OutOfMemoryError} after it has skipped a frame for which there is no memory. */
     Frame readFrame() throws IOException {
-        if (largeFrames != null) {
-            largeFrames.close();
-            largeFrames = null;
-        }
+        freeLargeFrames();
         fillInput(ModelProtocol.PREFIX_BYTES);
         int bodyBytes = input.getInt();
         byte kind = input.get();
@@ -53,9 +53,29 @@ final class ModelChannel {
             input.position(input.position() + bodyBytes);
             return new Frame(kind, body);
         }
-        ByteBuffer body = allocateLargeFrame(bodyBytes).put(input);
+        ByteBuffer body;
+        try {
+            body = allocateLargeFrame(bodyBytes).put(input);
+        } catch (OutOfMemoryError e) {
+            skipBytes(bodyBytes);
+            throw e;
+        }
         readAtLeast(body, bodyBytes);
         return new Frame(kind, body.flip());
+    }
+
+    private void freeLargeFrames() {
+        if (largeFrames != null) {
+            largeFrames.close();
+            largeFrames = null;
+        }
+    }
+
+    private void skipBytes(int byteCount) throws IOException {
+        for (int remaining = byteCount; remaining > 0; remaining -= BUFFER_BYTES) {
+            fillInput(Math.min(remaining, BUFFER_BYTES));
+            input.position(input.position() + Math.min(remaining, BUFFER_BYTES));
+        }
     }
 
     private void fillInput(int byteCount) throws IOException {
@@ -82,11 +102,11 @@ final class ModelChannel {
     }
 
     private ByteBuffer startFrame(byte kind, int bodyBytes) {
-        int frameBytes = ModelProtocol.PREFIX_BYTES + bodyBytes;
+        int frameBytes = ModelProtocol.REPLY_PREFIX_BYTES + bodyBytes;
         reply = frameBytes <= BUFFER_BYTES
                 ? output.clear().order(ByteOrder.BIG_ENDIAN)
                 : allocateLargeFrame(frameBytes);
-        return reply.putInt(bodyBytes).put(kind);
+        return reply.putInt(bodyBytes).put(kind).putLong(0);
     }
 
     /** Replaces the frame that {@link #sendReply} sends. */
@@ -109,10 +129,18 @@ final class ModelChannel {
         TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
     }
 
-    void sendReply() throws IOException {
-        reply.flip();
+    void sendReply(long cpuNanos) throws IOException {
+        reply.order(ByteOrder.BIG_ENDIAN)
+                .putLong(ModelProtocol.PREFIX_BYTES, cpuNanos)
+                .flip();
         while (reply.hasRemaining()) {
             socket.write(reply);
         }
+    }
+
+    @Override
+    public void close() throws IOException {
+        freeLargeFrames();
+        socket.close();
     }
 }

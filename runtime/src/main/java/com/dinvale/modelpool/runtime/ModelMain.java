@@ -11,18 +11,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
-    private static final byte[] EMPTY_BODY = {};
     private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
 
     private final ModelRuntime runtime;
     private final long launchId;
+    private final Map<Integer, RequestControl> controlsByThreadId = new ConcurrentHashMap<>();
     private volatile @Nullable Model model;
+    private int threadCount;
 
     private ModelMain(ModelRuntime runtime, long launchId) {
         this.runtime = runtime;
@@ -33,57 +36,102 @@ public final class ModelMain {
     public static void main(String[] arguments) throws IOException {
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
-        // The first connection initializes classes, which the slot threads would otherwise race to do.
-        ModelChannel control = new ModelChannel(process.launchId, ModelProtocol.CONTROL_INDEX);
-        for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
-            int slotIndex = index;
-            Thread.ofPlatform().name("slot-" + index).daemon().start(() -> process.serveSlot(slotIndex));
+        // The first connection initializes classes, which the request threads would otherwise race to do.
+        ModelChannel control = new ModelChannel(process.launchId, ModelProtocol.CONTROL_INDEX, ThreadIds.getCurrent());
+        while (process.threadCount < Integer.parseInt(arguments[2])) {
+            process.startRequestThread();
         }
-        process.serveConnection(control);
-    }
-
-    @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
-    private void serveSlot(int slotIndex) {
-        try {
-            serveConnection(new ModelChannel(launchId, slotIndex));
-        } catch (IOException | RuntimeException | Error e) {
-            e.printStackTrace();
-            Runtime.getRuntime().halt(1);
-        }
-    }
-
-    private void serveConnection(ModelChannel channel) {
         try {
             while (true) {
-                serveFrame(channel, channel.readFrame());
-                channel.sendReply();
+                process.serveControlFrame(control, control.readFrame());
             }
         } catch (IOException expected) {
             // The worker has closed the connection, or is gone. The process exits with its main thread.
         }
     }
 
-    private void serveFrame(ModelChannel channel, ModelChannel.Frame frame) {
-        try {
-            switch (frame.kind()) {
-                case ModelProtocol.LOAD -> channel.setReply(ModelProtocol.LOADED, loadModel(frame.body()));
-                case ModelProtocol.REQUEST ->
-                    runRequest(Objects.requireNonNull(model, "model"), frame.body(), channel::setResultReply);
-                default -> channel.setReply(ModelProtocol.PROBE, EMPTY_BODY);
-            }
-        } catch (InvalidInputException e) {
-            channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
-        } catch (IOException | RuntimeException | LinkageError e) {
-            channel.setTextReply(ModelProtocol.FAILED, e.toString());
+    private void startRequestThread() {
+        int index = threadCount++;
+        Thread.ofPlatform().name("slot-" + index).daemon().start(() -> serveRequests(index));
+    }
+
+    private void serveControlFrame(ModelChannel channel, ModelChannel.Frame frame) throws IOException {
+        ByteBuffer body = frame.body();
+        switch (frame.kind()) {
+            case ModelProtocol.LOAD -> serveLoad(channel, body);
+            case ModelProtocol.PROBE -> serveProbe(channel, body);
+            case ModelProtocol.ADD_THREAD -> startRequestThread();
+            case ModelProtocol.CANCEL -> findControl(body).cancelRequest(body.getLong());
+            case ModelProtocol.SUSPEND -> findControl(body).setSuspended(body.getLong(), true);
+            case ModelProtocol.RESUME -> findControl(body).setSuspended(body.getLong(), false);
+            default -> throw new IllegalStateException("a control frame has kind " + frame.kind());
         }
     }
 
-    private static void runRequest(Model loaded, ByteBuffer batch, Model.OutputSink sink) {
-        long startNanos = System.nanoTime();
-        List<Tensor> inputs = TensorBatch.decodeTensors(batch);
-        loaded.getSignature().checkInputs(inputs);
-        loaded.runInference(inputs, sink);
-        sleepUntil(startNanos + loaded.getMinServiceNanos());
+    private RequestControl findControl(ByteBuffer body) {
+        return Objects.requireNonNull(controlsByThreadId.get(body.getInt()));
+    }
+
+    private void serveProbe(ModelChannel channel, ByteBuffer body) throws IOException {
+        ByteBuffer costs = ByteBuffer.allocate(body.remaining() / ModelProtocol.REQUEST_ID_BYTES * Long.BYTES);
+        while (body.hasRemaining()) {
+            costs.putLong(findControl(body).getCostNanos(body.getLong()));
+        }
+        channel.setReply(ModelProtocol.PROBE, costs.array());
+        channel.sendReply(0);
+    }
+
+    private void serveLoad(ModelChannel channel, ByteBuffer body) throws IOException {
+        try {
+            channel.setReply(ModelProtocol.LOADED, loadModel(body));
+        } catch (IOException | RuntimeException | LinkageError | OutOfMemoryError e) {
+            setErrorReply(channel, e);
+        }
+        channel.sendReply(0);
+    }
+
+    @SuppressWarnings("CatchAndPrintStackTrace") // Standard error is the worker's log.
+    private void serveRequests(int threadIndex) {
+        try {
+            int threadId = ThreadIds.getCurrent();
+            RequestControl control = new RequestControl(threadId);
+            controlsByThreadId.put(threadId, control);
+            try (ModelChannel channel = new ModelChannel(launchId, threadIndex, threadId)) {
+                for (long number = 1; ; number++) {
+                    serveRequest(channel, control, number);
+                }
+            }
+        } catch (IOException expected) {
+            // The worker has closed the connection.
+        } catch (RuntimeException | Error e) {
+            e.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private void serveRequest(ModelChannel channel, RequestControl control, long number) throws IOException {
+        try {
+            ByteBuffer batch = channel.readFrame().body();
+            runRequest(Objects.requireNonNull(model, "model"), batch, control, number, channel::setResultReply);
+        } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
+            setErrorReply(channel, e);
+        }
+        channel.sendReply(control.getCostNanos(number));
+    }
+
+    private static void setErrorReply(ModelChannel channel, Throwable error) {
+        switch (error) {
+            case InvalidInputException e ->
+                channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
+            case OutOfMemoryError e -> channel.setTextReply(ModelProtocol.OUT_OF_MEMORY, "");
+            default -> channel.setTextReply(ModelProtocol.FAILED, error.toString());
+        }
+    }
+
+    private static void runRequest(
+            Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
+        control.beginRequest(number, loaded.usesTimer());
+        loaded.runInference(loaded.getSignature().decodeInputs(batch), control, sink);
     }
 
     /** Returns the body of the {@code LOADED} frame. */
@@ -100,17 +148,19 @@ public final class ModelMain {
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
+        output.writeBoolean(loaded.usesTimer());
         loaded.getSignature().writeTo(output);
         sleepUntil(handOverNanos + loaded.getMinLoadNanos());
         return reply.toByteArray();
     }
 
-    /** Runs a request through the same code as a slot does, and returns its duration. */
-    private static long warmUp(Model loaded) {
+    /** Runs a request through the same code as a request thread does, and returns its duration. */
+    private static long warmUp(Model loaded) throws IOException {
         ByteBuffer batch = encodeTensors(loaded.createWarmUpInputs());
+        RequestControl control = new RequestControl(ThreadIds.getCurrent());
         long startNanos = System.nanoTime();
         try {
-            runRequest(loaded, batch, ModelMain::encodeTensors);
+            runRequest(loaded, batch, control, 1, ModelMain::encodeTensors);
         } catch (InvalidInputException e) {
             // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
             System.err.println("the model rejects its warm-up inputs: " + e.getMessage());

@@ -1,35 +1,39 @@
 package com.dinvale.modelpool.runtime;
 
 /**
- * The frames between a worker and a model process. The process opens one control connection and one connection per slot
- * to the worker's Unix socket, so that a request goes straight to the thread that runs it.
+ * The frames between a worker and a model process. The process opens one control connection and one connection per
+ * request thread to the worker's Unix socket, so that a request goes straight to the thread that runs it.
  *
- * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. Numbers in a body are big-endian, and text is
- * UTF-8.
+ * <p>A frame is a 4-byte big-endian body length, a kind byte and the body. In a frame from the process, the body follows
+ * the 8-byte CPU time of the request that it answers, or 0. Numbers are big-endian, and text is UTF-8.
  */
 public final class ModelProtocol {
     /** Name of the worker's socket in the working directory of its model processes. */
     public static final String SOCKET_NAME = "models.sock";
 
     public static final int PREFIX_BYTES = 5;
+    public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + Long.BYTES;
     public static final int MAX_BODY_BYTES = 76 << 20;
 
-    /** The slot index of the control connection. */
+    /** A request id: the 4-byte id of its thread, and its 8-byte number among that thread's requests, from 1. */
+    public static final int REQUEST_ID_BYTES = 12;
+
+    /** The thread index of the control connection. */
     public static final int CONTROL_INDEX = -1;
 
-    /** First frame of every connection: the 8-byte launch id, the 4-byte slot index and the 4-byte thread id. */
+    /** First frame of every connection: the 8-byte launch id, the 4-byte thread index and the 4-byte thread id. */
     public static final byte HELLO = 0;
 
     /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte memory size and the artifact's path. */
     public static final byte LOAD = 1;
 
-    /** From the process: the 8-byte time of a warm-up request and a {@link Signature}. */
+    /** From the process: the 8-byte time of a warm-up request, a byte that says whether it takes {@link #SUSPEND}, and a {@link Signature}. */
     public static final byte LOADED = 2;
 
-    /** On any connection; the process answers with the same frame. */
+    /** To the process: any number of request ids. From the process: the 8-byte CPU time of each so far. */
     public static final byte PROBE = 3;
 
-    /** To the process on a slot connection: a tensor batch. */
+    /** To the process on a request thread's connection: a tensor batch. */
     public static final byte REQUEST = 4;
 
     /** From the process: a tensor batch. */
@@ -40,6 +44,21 @@ public final class ModelProtocol {
 
     /** From the process: why a load or a request failed. */
     public static final byte FAILED = 7;
+
+    /** From the process: a load or a request has failed to allocate memory. */
+    public static final byte OUT_OF_MEMORY = 8;
+
+    /** To the process: the id of a request that should end at once, with any reply. */
+    public static final byte CANCEL = 9;
+
+    /** To the process: the id of a request whose timer stops. */
+    public static final byte SUSPEND = 10;
+
+    /** To the process: the id of a request whose timer runs again. */
+    public static final byte RESUME = 11;
+
+    /** To the process: start another request thread. A thread exits when its connection closes. */
+    public static final byte ADD_THREAD = 12;
 
     private ModelProtocol() {}
 }

@@ -53,6 +53,7 @@ final class OnnxModel implements Model {
                             .map(node -> OnnxTensors.describeNode(node, rankedInputs))
                             .toList());
         } catch (OrtException e) {
+            throwIfOutOfMemory(e);
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
         }
     }
@@ -112,14 +113,14 @@ final class OnnxModel implements Model {
     }
 
     @Override
-    public void runInference(List<Tensor> inputs, OutputSink sink) {
+    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
         Map<String, OnnxTensor> feeds = new HashMap<>();
         try (Arena arena = Arena.ofConfined()) {
             try {
                 for (Tensor input : inputs) {
                     feeds.put(input.getName(), OnnxTensors.createInput(environment, input, arena));
                 }
-                try (OrtSession.Result result = session.run(feeds)) {
+                try (OrtSession.Result result = runSession(feeds, control)) {
                     List<Tensor> outputs = new ArrayList<>();
                     for (Map.Entry<String, OnnxValue> output : result) {
                         outputs.add(OnnxTensors.readOutput(output.getKey(), (OnnxTensor) output.getValue(), arena));
@@ -130,12 +131,42 @@ final class OnnxModel implements Model {
                 feeds.values().forEach(OnnxTensor::close);
             }
         } catch (OrtException e) {
+            throwIfOutOfMemory(e);
             // An operator that rejects the shapes or values of its inputs reports one of these two codes.
             if (e.getCode() == OrtException.OrtErrorCode.ORT_INVALID_ARGUMENT
                     || e.getCode() == OrtException.OrtErrorCode.ORT_FAIL) {
                 throw new InvalidInputException("the model rejects the inputs: " + e.getMessage(), e);
             }
             throw new OperationFailedException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** ONNX Runtime checks for a termination between operators, also within loops. */
+    private OrtSession.Result runSession(Map<String, OnnxTensor> feeds, RequestControl control) throws OrtException {
+        try (OrtSession.RunOptions options = new OrtSession.RunOptions()) {
+            control.setCancelHandler(() -> terminateRun(options));
+            try {
+                control.throwIfCancelled();
+                return session.run(feeds, options);
+            } finally {
+                control.setCancelHandler(null);
+            }
+        }
+    }
+
+    private static void terminateRun(OrtSession.RunOptions options) {
+        try {
+            options.setTerminate(true);
+        } catch (OrtException e) {
+            throw new OperationFailedException("cannot terminate a run: " + e.getMessage(), e);
+        }
+    }
+
+    /** ONNX Runtime has no error code for a failed allocation. */
+    private static void throwIfOutOfMemory(OrtException error) {
+        String message = String.valueOf(error.getMessage());
+        if (message.contains("bad_alloc") || message.contains("Failed to allocate memory")) {
+            throw new OutOfMemoryError(message);
         }
     }
 }

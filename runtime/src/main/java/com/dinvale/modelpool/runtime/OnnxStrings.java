@@ -15,6 +15,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -40,6 +41,8 @@ final class OnnxStrings {
     /** The C API numbers its element types differently from the Java API. */
     private static final int NATIVE_STRING_TYPE = 8;
 
+    private static final ValueLayout.OfInt LENGTH_LAYOUT =
+            ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int SCRATCH_CHARACTERS = 1024;
     private static final OnnxTensorType STRING_TYPE = OnnxTensorType.ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
 
@@ -49,7 +52,14 @@ final class OnnxStrings {
 
     private OnnxStrings() {}
 
-    static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) {
+    /** ONNX Runtime copies the elements. */
+    static OnnxTensor createInput(OrtEnvironment environment, Tensor input) {
+        try (Arena arena = Arena.ofConfined()) {
+            return createInput(environment, input, arena);
+        }
+    }
+
+    private static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) {
         int elementCount = Tensor.countElements(input.getName(), input.getShape());
         MemorySegment pointers = arena.allocate(ADDRESS, elementCount);
         // Each element loses its 4-byte length and gains a terminating NUL.
@@ -110,17 +120,25 @@ final class OnnxStrings {
         // One offset per element, and then the total length.
         MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
         callApi(GET_STRING_TENSOR_DATA_LENGTH, output, offsets.address() + (long) Long.BYTES * elementCount, 0, 0, 0);
-        MemorySegment texts = arena.allocate(offsets.getAtIndex(JAVA_LONG, elementCount));
-        callApi(GET_STRING_TENSOR_CONTENT, output, texts.address(), texts.byteSize(), offsets.address(), elementCount);
-        ByteBuffer data = arena.allocate(texts.byteSize() + (long) Integer.BYTES * elementCount)
-                .asByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN);
+        long textBytes = offsets.getAtIndex(JAVA_LONG, elementCount);
+        // The texts arrive at the end, and each moves forward to follow its length.
+        long textOffset = (long) Integer.BYTES * elementCount;
+        MemorySegment data = arena.allocate(textOffset + textBytes);
+        callApi(
+                GET_STRING_TENSOR_CONTENT,
+                output,
+                data.address() + textOffset,
+                textBytes,
+                offsets.address(),
+                elementCount);
         for (int index = 0; index < elementCount; index++) {
             long offset = offsets.getAtIndex(JAVA_LONG, index);
             int byteCount = (int) (offsets.getAtIndex(JAVA_LONG, index + 1L) - offset);
-            data.putInt(byteCount).put(texts.asSlice(offset, byteCount).asByteBuffer());
+            long lengthOffset = offset + (long) Integer.BYTES * index;
+            MemorySegment.copy(data, textOffset + offset, data, lengthOffset + Integer.BYTES, byteCount);
+            data.set(LENGTH_LAYOUT, lengthOffset, byteCount);
         }
-        return data.flip();
+        return data.asByteBuffer();
     }
 
     private static long findApi() {

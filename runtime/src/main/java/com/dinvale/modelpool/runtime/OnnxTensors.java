@@ -56,7 +56,7 @@ final class OnnxTensors {
     /** The result uses memory of {@code arena}, because kernels need an alignment that a frame does not have. */
     static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) throws OrtException {
         if (input.getDataType() == DataType.BYTES) {
-            return OnnxStrings.createInput(environment, input, arena);
+            return OnnxStrings.createInput(environment, input);
         }
         ByteBuffer aligned = arena.allocate(Math.max(1, input.getByteCount()), ALIGNMENT_BYTES)
                 .asByteBuffer()

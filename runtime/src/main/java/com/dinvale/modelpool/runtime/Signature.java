@@ -3,9 +3,12 @@ package com.dinvale.modelpool.runtime;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +26,24 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         }
     }
 
-    /** Throws {@link InvalidInputException} unless {@code tensors} holds each input once, as declared. */
-    void checkInputs(List<Tensor> tensors) {
+    /** Up to this many surplus tensors are decoded, so that the error can name one. More could exhaust the heap. */
+    private static final int MAX_SURPLUS_TENSORS = 256;
+
+    /** Throws {@link InvalidInputException} unless {@code batch} holds each input once, as declared. */
+    List<Tensor> decodeInputs(ByteBuffer batch) {
+        int tensorCount = batch.remaining() < Integer.BYTES
+                ? 0
+                : batch.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
+        if (tensorCount > inputs.size() + MAX_SURPLUS_TENSORS) {
+            throw new InvalidInputException(
+                    "the request has " + tensorCount + " inputs; the model has " + inputs.size());
+        }
+        List<Tensor> tensors = TensorBatch.decodeTensors(batch);
+        checkInputs(tensors);
+        return tensors;
+    }
+
+    private void checkInputs(List<Tensor> tensors) {
         boolean[] given = new boolean[inputs.size()];
         for (Tensor tensor : tensors) {
             int index = findInputIndex(tensor.getName());

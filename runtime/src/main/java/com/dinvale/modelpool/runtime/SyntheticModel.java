@@ -86,27 +86,23 @@ final class SyntheticModel implements Model {
     }
 
     @Override
-    public long getMinServiceNanos() {
-        return header.burn() ? 0 : header.computeNanos();
+    public boolean usesTimer() {
+        return !header.burn();
     }
 
     /** Hashing the input is part of the compute time. */
     @Override
-    public void runInference(List<Tensor> inputs, OutputSink sink) {
+    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
+        sink.writeOutputs(computeOutputs(inputs));
         if (!header.burn()) {
-            sink.writeOutputs(computeOutputs(inputs));
+            control.waitForTimer(header.computeNanos());
             return;
         }
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment timespec = arena.allocate(16, 8);
-            long endNanos = Linux.getThreadCpuNanos(timespec) + header.computeNanos();
-            sink.writeOutputs(computeOutputs(inputs));
-            // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
-            for (long remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec);
-                    remainingNanos > 0;
-                    remainingNanos = endNanos - Linux.getThreadCpuNanos(timespec)) {
-                spinUntil(System.nanoTime() + remainingNanos);
-            }
+        // Reading the CPU clock is a system call, so the spin itself uses the monotonic clock.
+        for (long remainingNanos = header.computeNanos() - control.getCostNanos();
+                remainingNanos > 0;
+                remainingNanos = header.computeNanos() - control.getCostNanos()) {
+            spinUntil(System.nanoTime() + remainingNanos, control);
         }
     }
 
@@ -122,9 +118,9 @@ final class SyntheticModel implements Model {
                 "output", HexFormat.of().formatHex(sha256.digest()).getBytes(US_ASCII)));
     }
 
-    private static void spinUntil(long endNanos) {
+    private static void spinUntil(long endNanos, RequestControl control) {
         while (System.nanoTime() - endNanos < 0) {
-            // Burns CPU time.
+            control.throwIfCancelled();
         }
     }
 }

@@ -4,7 +4,10 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A worker: the production {@link WorkerCore} over modelled model processes. A result is the digest and the input. */
@@ -48,7 +51,6 @@ final class WorkerNode extends Node {
         private final ControlLink link;
         private final WorkerCore<String> core;
         private final Set<ModelProcess> modelProcesses = new LinkedHashSet<>();
-        private final @Nullable ModelProcess[] slotUsers = new ModelProcess[SPEC.getSlotCount()];
 
         Life(NodeProcess process) {
             this.process = process;
@@ -99,6 +101,7 @@ final class WorkerNode extends Node {
             private final String model;
             private final String digest;
             private final Events events;
+            private final List<TimedExecution> executions = new ArrayList<>();
             private BitSet exclusiveSlots = new BitSet();
             private boolean stopped;
 
@@ -135,26 +138,32 @@ final class WorkerNode extends Node {
             }
 
             @Override
-            public void execute(int slotIndex, String input, Completion<String> completion) {
+            public Execution execute(int slotIndex, String input, Completion<String> completion) {
                 if (core.getPolicy().findApproval(model, digest) == null) {
                     throw new ViolationException(
                             "P5", id + " executes " + digest + ", which its policy does not approve");
                 }
-                ModelProcess user = slotUsers[slotIndex];
+                boolean busy = modelProcesses.stream()
+                        .filter(other -> !other.stopped)
+                        .flatMap(other -> other.executions.stream())
+                        .anyMatch(execution -> execution.getSlotIndex() == slotIndex);
                 boolean reserved = modelProcesses.stream()
                         .anyMatch(other ->
                                 !other.stopped && !other.model.equals(model) && other.exclusiveSlots.get(slotIndex));
-                if (reserved || (user != null && !user.stopped)) {
+                if (reserved || busy) {
                     throw new ViolationException(
                             "P6",
                             id + " executes " + model + " on slot " + slotIndex + ", which is "
                                     + (reserved ? "reserved" : "busy"));
                 }
-                slotUsers[slotIndex] = this;
-                runUnlessStopped(SERVICE_NANOS, () -> {
-                    slotUsers[slotIndex] = null;
-                    completion.complete(Completed.Status.OK, "", digest + " " + input);
+                TimedExecution execution = new TimedExecution(process, slotIndex, SERVICE_NANOS, () -> {
+                    executions.removeIf(TimedExecution::hasEnded);
+                    if (!stopped) {
+                        completion.complete(Completed.Status.OK, "", digest + " " + input);
+                    }
                 });
+                executions.add(execution);
+                return execution;
             }
 
             @Override

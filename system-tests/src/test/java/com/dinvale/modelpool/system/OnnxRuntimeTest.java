@@ -30,7 +30,7 @@ class OnnxRuntimeTest {
     }
 
     @Test
-    void matchesTheOutputsOutsideThePoolAndStopsAReplicaThatExceedsItsMemory(@TempDir Path directory) {
+    void matchesTheOutputsOutsideThePoolAndFailsOnlyARequestThatExceedsItsMemory(@TempDir Path directory) {
         assumeTrue(
                 runPython("-c", "import onnx, onnxruntime, tritonclient.grpc, tritonclient.http")
                                 .exitStatus()
@@ -57,9 +57,8 @@ class OnnxRuntimeTest {
 
             assertThat(runScript(script, "check", directory.toString(), gateway.http(), gateway.grpc()))
                     .contains("all outputs match");
-            assertThat(cluster.readMetric("worker-0", "modelpool_worker_replica_failures_total{kind=\"memory_exceeded"))
-                    .isPositive()
-                    .isEqualTo(cluster.readMetric("worker-0", "modelpool_worker_replica_failures_total"));
+            assertThat(cluster.readMetric("worker-0", "modelpool_worker_replica_failures_total"))
+                    .isZero();
         }
     }
 }

@@ -15,6 +15,7 @@ import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
+import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -71,8 +72,8 @@ final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
     }
 
     @Override
-    public void execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
-        clock.schedule(1, () -> completion.complete(Completed.Status.OK, "", input));
+    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
+        return new TimedExecution(clock, slotIndex, 1, () -> completion.complete(Completed.Status.OK, "", input));
     }
 
     @Override

@@ -47,6 +47,7 @@ final class WorkerMetrics implements MeterBinder {
         addGauge(registry, "memory.reserved.bytes", core::getReservedBytes);
         addGauge(registry, "policy.revision", () -> core.getPolicy().getRevision());
         addGauge(registry, "gateway.links", core.getEndpoint()::getSessionCount);
+        addCounter(registry, "preemptions", core.getSlots()::getPreemptionCount);
         addCounter(registry, "service.seconds", () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
         addCounter(registry, "queue.seconds", () -> core.getEndpoint().getTotalQueueNanos() / 1e9);
         for (ReplicaState state : listConstants(ReplicaState.values())) {

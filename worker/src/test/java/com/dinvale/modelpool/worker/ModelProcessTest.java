@@ -212,6 +212,10 @@ class ModelProcessTest {
                 .isTrue();
         ProcessHandle process = worker.listProcesses().getFirst();
         sendSignal("STOP", process);
+        WorkerFixture.waitUntil(
+                "the signal's delivery",
+                () -> readStatusField(Path.of("/proc/" + process.pid()), "State")
+                        .equals("T"));
         CompletableFuture<WorkerFixture.Reply> probe = worker.sendProbe("model");
 
         assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Cancel;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -197,6 +198,11 @@ final class WorkerFixture implements AutoCloseable {
     }
 
     CompletableFuture<Reply> sendRequest(String name, Tensor... inputs) {
+        return sendRequest(name, TIMEOUT, inputs);
+    }
+
+    /** The request is stopped after {@code timeout}. */
+    CompletableFuture<Reply> sendRequest(String name, Duration timeout, Tensor... inputs) {
         ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)));
         TensorBatch.encodeTensors(List.of(inputs), batch);
         return sendMessage(
@@ -205,15 +211,39 @@ final class WorkerFixture implements AutoCloseable {
                                 .setAttemptId(id)
                                 .setModel(name)
                                 .setDigest(getDigest(name))
+                                .setStopNanos(loop.getNanos() + timeout.toNanos())
                                 .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
                 Unpooled.wrappedBuffer(batch.flip()));
     }
 
+    long getLastMessageId() {
+        return loop.callAndWait(() -> sequence);
+    }
+
+    int countBusySlots() {
+        return loop.callAndWait(core.getSlots()::countBusySlots);
+    }
+
+    void sendCancel(long attemptId) {
+        loop.execute(() -> session.onMessage(
+                GatewayMessage.newBuilder()
+                        .setCancel(Cancel.newBuilder().setAttemptId(attemptId))
+                        .build(),
+                null));
+    }
+
     CompletableFuture<Reply> sendProbe(String name) {
+        return sendProbe(name, 0);
+    }
+
+    CompletableFuture<Reply> sendProbe(String name, long attemptId) {
         return sendMessage(
                 id -> GatewayMessage.newBuilder()
-                        .setProbe(
-                                Probe.newBuilder().setProbeId(id).setModel(name).setDigest(getDigest(name))),
+                        .setProbe(Probe.newBuilder()
+                                .setProbeId(id)
+                                .setAttemptId(attemptId)
+                                .setModel(name)
+                                .setDigest(getDigest(name))),
                 null);
     }
 

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.worker.WorkerNode;
 import com.dinvale.modelpool.worker.WorkerSettings;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
+import com.dinvale.modelpool.worker.process.CpuTopology;
 import com.dinvale.modelpool.worker.process.StartPermits;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -34,7 +35,7 @@ public final class WorkerCommand extends NodeCommand {
     @Option(
             names = "--slots",
             paramLabel = "N",
-            description = "Requests that run at once (default: the CPUs that affinity and the cgroup allow).")
+            description = "Requests that run at once (default: the cores that affinity and the cgroup allow).")
     @Nullable
     Integer slotCount;
 
@@ -97,7 +98,7 @@ public final class WorkerCommand extends NodeCommand {
 
     @Override
     RunningNode startNode(NodeSettings settings) {
-        int slots = slotCount != null ? slotCount : Runtime.getRuntime().availableProcessors();
+        int slots = slotCount != null ? slotCount : CpuTopology.readTopology().getDefaultSlotCount();
         long memory = memoryBytes != null
                 ? memoryBytes
                 : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)

@@ -110,7 +110,7 @@ final class Residency<P> {
             ModelPolicy model = policy.findModel(replica.key.model());
             if (model == null || policy.findApproval(model.getName(), replica.key.digest()) == null) {
                 replica.drain();
-                slots.refuseQueued(replica.slotReplica, Refused.Cause.NOT_APPROVED);
+                slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_APPROVED);
             } else {
                 slots.setPriority(replica.slotReplica, model.getPriority());
                 replica.instance.updateModel(model);

@@ -6,23 +6,21 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
-import com.dinvale.modelpool.api.proto.IdleToken;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
+import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.Started;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,21 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The worker's end of the dispatch protocol. It runs only digests that the worker's own policy approves. */
 public final class DispatchEndpoint<P> {
-    private static final long IDLE_SWEEP_NANOS = 5_000_000;
-
     private final Scheduler scheduler;
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
     private final Consumer<GatewayMessage> policyRelay;
     private final List<Session> sessions = new ArrayList<>();
-    private final Queue<Session> idleSubscribers = new ArrayDeque<>(0);
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
     private ReplicaTable table = ReplicaTable.getDefaultInstance();
     private long totalServiceNanos;
     private long totalQueueNanos;
-    private Scheduler.@Nullable Timer idleTimer;
 
     /** {@code policyRelay} receives the messages in which gateways relay the policy. */
     public DispatchEndpoint(
@@ -126,17 +120,15 @@ public final class DispatchEndpoint<P> {
         return session;
     }
 
-    private void sendIdleToken(SlotReplica<P> replica) {
-        Session session = idleSubscribers.poll();
-        if (session != null) {
-            idleSubscribers.add(session);
-            session.sendMessage(
-                    WorkerMessage.newBuilder()
-                            .setIdleToken(IdleToken.newBuilder()
-                                    .setModel(replica.model)
-                                    .setDigest(replica.digest)),
-                    null);
+    /** A gateway of release 0.2.1 sends no stop time. */
+    private long getStopNanos(Dispatch dispatch) {
+        if (dispatch.getStopNanos() != 0) {
+            return dispatch.getStopNanos();
         }
+        long nowNanos = scheduler.getNanos();
+        long timeoutNanos = Objects.requireNonNull(policy.get().findModel(dispatch.getModel()))
+                .getDeadlineNanos();
+        return nowNanos + Math.max(timeoutNanos, dispatch.getDeadlineNanos() - nowNanos);
     }
 
     private boolean isApproved(Dispatch dispatch) {
@@ -160,32 +152,20 @@ public final class DispatchEndpoint<P> {
                 case CANCEL -> {
                     SessionAttempt attempt = attempts.get(message.getCancel().getAttemptId());
                     if (attempt != null) {
-                        slots.cancelAttempt(attempt);
+                        slots.cancelAttempt(attempt.replica, attempt);
                     }
                 }
                 case PROBE -> onProbe(message.getProbe());
-                case IDLE_SUBSCRIPTION -> subscribeToIdleTokens();
                 case POLICY_EXCERPT, POLICY_UPDATE -> policyRelay.accept(message);
                 default -> {}
             }
         }
 
-        /** The link has closed. Its queued attempts never start. */
+        /** The link has closed. Its attempts are stopped. */
         public void close() {
             closed = true;
             sessions.remove(this);
-            idleSubscribers.remove(this);
-            List.copyOf(attempts.values()).forEach(slots::cancelAttempt);
-        }
-
-        private void subscribeToIdleTokens() {
-            if (!idleSubscribers.contains(this)) {
-                idleSubscribers.add(this);
-            }
-            if (idleTimer == null) {
-                idleTimer = scheduler.scheduleRepeating(
-                        IDLE_SWEEP_NANOS, () -> slots.visitIdleExclusiveSlots(DispatchEndpoint.this::sendIdleToken));
-            }
+            List.copyOf(attempts.values()).forEach(attempt -> slots.cancelAttempt(attempt.replica, attempt));
         }
 
         private void onDispatch(Dispatch dispatch, P input) {
@@ -202,7 +182,7 @@ public final class DispatchEndpoint<P> {
             }
             SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
             attempts.put(dispatch.getAttemptId(), attempt);
-            slots.submitAttempt(attempt);
+            slots.submitAttempt(replica, attempt);
         }
 
         private void onProbe(Probe probe) {
@@ -217,13 +197,12 @@ public final class DispatchEndpoint<P> {
         private void sendProbeReply(Probe probe, boolean healthy) {
             ProbeReply.Builder reply =
                     ProbeReply.newBuilder().setProbeId(probe.getProbeId()).setHealthy(healthy);
-            SessionAttempt attempt = attempts.get(probe.getAttemptId());
+            SessionAttempt attempt = probe.getAttemptId() == 0 ? null : attempts.get(probe.getAttemptId());
             if (attempt != null) {
-                long runNanos = attempt.started ? scheduler.getNanos() - attempt.startNanos : 0;
-                reply.getProgressBuilder()
-                        .setRunNanos(runNanos)
-                        .setCpuNanos(runNanos)
-                        .setWaiting(!attempt.started);
+                reply.setProgress(Progress.newBuilder()
+                        .setRunNanos(attempt.getRunNanos(scheduler.getNanos()))
+                        .setCpuNanos(attempt.getCpuNanos())
+                        .setWaiting(attempt.getState() != Attempt.State.RUNNING));
             }
             sendMessage(WorkerMessage.newBuilder().setProbeReply(reply), null);
         }
@@ -253,8 +232,11 @@ public final class DispatchEndpoint<P> {
         }
 
         private final class SessionAttempt extends Attempt<P> {
+            final SlotReplica<P> replica;
+
             SessionAttempt(Dispatch dispatch, SlotReplica<P> replica, P input) {
-                super(dispatch, replica, input, payloads.getByteCount(input), scheduler.getNanos());
+                super(dispatch, input, payloads.getByteCount(input), scheduler.getNanos(), getStopNanos(dispatch));
+                this.replica = replica;
             }
 
             @Override
@@ -272,12 +254,28 @@ public final class DispatchEndpoint<P> {
             @Override
             void refuse(Refused.Cause cause, long freeInNanos) {
                 attempts.remove(dispatch.getAttemptId());
-                payloads.release(input);
-                sendRefusal(dispatch, cause, freeInNanos, slots.countBacklog(replica));
+                if (getState() == State.QUEUED) {
+                    payloads.release(input);
+                }
+                sendRefusal(dispatch, cause, freeInNanos, slots.getEstimator().countBacklog(replica));
             }
 
             @Override
             void complete(Completed.Status status, String errorMessage, @Nullable P result) {
+                sendCompleted(Completed.newBuilder().setStatus(status).setErrorMessage(errorMessage), result);
+            }
+
+            @Override
+            void failWithProcess(String errorMessage) {
+                sendCompleted(
+                        Completed.newBuilder()
+                                .setStatus(Completed.Status.MODEL_FAILED)
+                                .setErrorMessage(errorMessage)
+                                .setCrashed(true),
+                        null);
+            }
+
+            private void sendCompleted(Completed.Builder completed, @Nullable P result) {
                 boolean pending = attempts.remove(dispatch.getAttemptId(), this);
                 if (!pending || !isApproved(dispatch)) {
                     if (result != null) {
@@ -289,20 +287,22 @@ public final class DispatchEndpoint<P> {
                     }
                     return;
                 }
-                long serviceNanos = scheduler.getNanos() - startNanos;
-                getCounter(completionCounts, status).incrementAndGet();
+                long serviceNanos = getRunNanos(scheduler.getNanos());
+                long preemptedNanos = getSuspendedNanos();
+                long queueNanos = getStartNanos() - arrivalNanos + preemptedNanos;
+                getCounter(completionCounts, completed.getStatus()).incrementAndGet();
                 totalServiceNanos += serviceNanos;
-                totalQueueNanos += startNanos - arrivalNanos;
+                totalQueueNanos += queueNanos;
                 sendMessage(
                         WorkerMessage.newBuilder()
-                                .setCompleted(Completed.newBuilder()
+                                .setCompleted(completed
                                         .setAttemptId(dispatch.getAttemptId())
-                                        .setStatus(status)
-                                        .setErrorMessage(errorMessage)
                                         .setServiceNanos(serviceNanos)
-                                        .setQueueNanos(startNanos - arrivalNanos)
-                                        .setBacklog(slots.countBacklog(replica))
-                                        .setFreeInNanos(slots.estimateWaitNanos(replica, true))),
+                                        .setQueueNanos(queueNanos)
+                                        .setPreemptedNanos(preemptedNanos)
+                                        .setCpuNanos(getCpuNanos())
+                                        .setBacklog(slots.getEstimator().countBacklog(replica))
+                                        .setFreeInNanos(slots.getEstimator().estimateWaitNanos(replica, true))),
                         result);
             }
         }

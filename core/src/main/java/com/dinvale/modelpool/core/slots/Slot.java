@@ -4,34 +4,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution slot of a worker. It is exclusive if it has an owner, and otherwise shared. */
 final class Slot<P> {
+    /** A running attempt and its replica. */
+    record Occupant<P>(SlotReplica<P> replica, Attempt<P> attempt) {}
+
     final int index;
 
     @Nullable
     SlotReplica<P> owner;
 
     @Nullable
-    Attempt<P> attempt;
+    Occupant<P> occupant;
 
-    // How the running attempt was charged when it started.
-    boolean shared;
-    boolean reserved;
-    long chargedNanos;
-
-    long idleSinceNanos;
-
-    Slot(int index, long nowNanos) {
+    Slot(int index) {
         this.index = index;
-        idleSinceNanos = nowNanos;
     }
 
     boolean isUsableBy(SlotReplica<P> replica, boolean includeShared) {
         return owner == replica || (owner == null && includeShared);
     }
 
-    /** An overdue attempt is expected to take as long again as it is overdue. */
     long getFreeInNanos(long nowNanos) {
-        return attempt == null
-                ? 0
-                : Math.max(1, Math.abs(attempt.startNanos + attempt.replica.getServiceNanos() - nowNanos));
+        return occupant == null ? 0 : occupant.replica().estimateRemainingNanos(occupant.attempt(), nowNanos);
     }
 }

@@ -2,34 +2,32 @@ package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A replica as the {@link SlotScheduler} sees it: its reserve, its queue and its measured service time. */
+/** A replica as the {@link SlotScheduler} sees it: its reserve, its attempts and its measured service time. */
 public final class SlotReplica<P> {
-    /** Unused share accumulates for at most this long. */
-    private static final long CREDIT_WINDOW_NANOS = 1_000_000_000;
-
     private static final int SERVICE_SAMPLE_WINDOW = 8;
 
     final String model;
     final String digest;
     final ReplicaExecutor<P> executor;
     final Runnable onDrained;
+    final SlotUsage usage;
     final ArrayDeque<Attempt<P>> queue = new ArrayDeque<>(4);
+
+    /** The running and the suspended attempts, oldest first. */
+    final List<Attempt<P>> started = new ArrayList<>(2);
+
     final BitSet exclusiveSlots = new BitSet();
     Priority priority;
-    double reservedShare;
     boolean accepting;
     boolean draining;
-    int runningCount;
-
-    /** Unreserved slot time received so far, on the virtual clock of its priority. */
-    long virtualNanos;
 
     private long serviceNanos;
     private int sampleCount;
-    private double creditNanos;
-    private long creditUpdateNanos;
 
     SlotReplica(
             String model,
@@ -37,13 +35,13 @@ public final class SlotReplica<P> {
             Priority priority,
             ReplicaExecutor<P> executor,
             Runnable onDrained,
-            long nowNanos) {
+            SlotUsage usage) {
         this.model = model;
         this.digest = digest;
         this.priority = priority;
         this.executor = executor;
         this.onDrained = onDrained;
-        creditUpdateNanos = nowNanos;
+        this.usage = usage;
     }
 
     public long getServiceNanos() {
@@ -55,7 +53,7 @@ public final class SlotReplica<P> {
     }
 
     public double getReservedShare() {
-        return reservedShare;
+        return usage.getShare();
     }
 
     /** Sets an estimate, which the first measurement replaces. */
@@ -70,19 +68,54 @@ public final class SlotReplica<P> {
         serviceNanos += (sampleNanos - serviceNanos) / sampleCount;
     }
 
-    /** Returns whether the replica has used no more than its share of the shared slots. */
-    boolean isWithinReserve(long nowNanos) {
-        creditNanos = Math.min(
-                creditNanos + reservedShare * (nowNanos - creditUpdateNanos), reservedShare * CREDIT_WINDOW_NANOS);
-        creditUpdateNanos = nowNanos;
-        return reservedShare > 0 && creditNanos >= 0;
+    /** An overdue attempt is expected to take as long again as it is overdue. */
+    long estimateRemainingNanos(Attempt<P> attempt, long nowNanos) {
+        return attempt.isCancelled() ? 1 : Math.max(1, Math.abs(serviceNanos - attempt.getRunNanos(nowNanos)));
     }
 
-    void chargeSlotTime(boolean reserved, long nanos) {
-        if (reserved) {
-            creditNanos -= nanos;
-        } else {
-            virtualNanos += nanos;
+    /** Returns the attempt that gets the replica's next slot. Suspended ones go first, which bounds their number. */
+    @Nullable
+    Attempt<P> findNextAttempt(boolean sharedSlot) {
+        for (int index = 0; index < started.size(); index++) {
+            if (started.get(index).getState() == Attempt.State.SUSPENDED) {
+                return started.get(index);
+            }
         }
+        if (!queue.isEmpty()) {
+            for (Attempt<P> attempt : queue) {
+                if (!sharedSlot || attempt.acceptsSharedSlot()) {
+                    return attempt;
+                }
+            }
+        }
+        return null;
+    }
+
+    boolean isWaitingForSharedSlot() {
+        return findNextAttempt(true) != null;
+    }
+
+    /** Returns the number of queued and suspended attempts. */
+    int countWaiting() {
+        int waitingCount = queue.size();
+        for (int index = 0; index < started.size(); index++) {
+            waitingCount += started.get(index).getState() == Attempt.State.SUSPENDED ? 1 : 0;
+        }
+        return waitingCount;
+    }
+
+    /** Returns the slot time that the suspended attempts are expected to need. */
+    long estimateSuspendedNanos(long nowNanos) {
+        long totalNanos = 0;
+        for (int index = 0; index < started.size(); index++) {
+            Attempt<P> attempt = started.get(index);
+            totalNanos += attempt.getState() == Attempt.State.SUSPENDED ? estimateRemainingNanos(attempt, nowNanos) : 0;
+        }
+        return totalNanos;
+    }
+
+    /** Returns whether a gateway still awaits the reply to any attempt. */
+    boolean hasPendingAttempts() {
+        return !queue.isEmpty() || started.stream().anyMatch(attempt -> !attempt.isCancelled());
     }
 }

@@ -8,54 +8,66 @@ import com.dinvale.modelpool.api.proto.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns a worker's execution slots to attempts. An exclusive slot runs only its owner's attempts. The shared ones
- * go to the replicas in their {@link FairOrder}. Running attempts are never preempted.
+ * Assigns a worker's execution slots to attempts. An exclusive slot starts only its owner's attempts. The shared ones
+ * go to the replicas in their {@link SlotOrder}: an attempt that is outranked is suspended, and resumes on the next slot
+ * that its replica gets.
  */
 public final class SlotScheduler<P> {
-    /** A replica may queue this many attempts per usable slot, however long they take. */
-    static final int MIN_QUEUE_PER_SLOT = 2;
-
-    /** Beyond that, it queues only what it is expected to start within this time. */
-    static final long MAX_QUEUE_NANOS = 250_000_000;
-
-    static final int MAX_QUEUE_PER_SLOT = 32;
-    static final long MAX_QUEUE_BYTES = 16 << 20;
-    private static final long EXPIRY_SWEEP_NANOS = 50_000_000;
     private static final double SHARE_TOLERANCE = 1e-6;
 
     private final Scheduler scheduler;
+    private final SlotLimits limits = SlotLimits.DEFAULT;
     private final SlotTable<P> table;
     private final List<Slot<P>> slots;
     private final List<SlotReplica<P>> replicas = new ArrayList<>();
-    private final FairOrder<P> order;
-    private int queueLength;
+    private final SlotOrder<P> order;
+    private final WaitEstimator<P> estimator;
+    private final CoalescingTimer expiryTimer;
+
+    /** Runs only while replicas compete, because their ranks change with time. */
+    private final CoalescingTimer quantumTimer;
+
+    private long chargedUntilNanos;
     private long queueBytes;
-    private Scheduler.@Nullable Timer sweepTimer;
-    private long sweepNanos;
+    private long preemptionCount;
 
     public SlotScheduler(Scheduler scheduler, int slotCount) {
         this.scheduler = scheduler;
         table = new SlotTable<>(scheduler, slotCount);
         slots = table.getSlots();
-        order = new FairOrder<>(scheduler, replicas);
+        order = new SlotOrder<>(scheduler, limits, slots);
+        estimator = new WaitEstimator<>(scheduler, limits, table, order, replicas);
+        expiryTimer = new CoalescingTimer(scheduler, this::stopExpiredAttempts);
+        quantumTimer = new CoalescingTimer(scheduler, this::assignSlots);
+        chargedUntilNanos = scheduler.getNanos();
     }
 
+    /** Returns the number of queued and suspended attempts. */
     public int getQueueLength() {
-        return queueLength;
+        return replicas.stream().mapToInt(SlotReplica::countWaiting).sum();
     }
 
     public int countBusySlots() {
-        return (int) slots.stream().filter(slot -> slot.attempt != null).count();
+        return (int) slots.stream().filter(slot -> slot.occupant != null).count();
+    }
+
+    public long getPreemptionCount() {
+        return preemptionCount;
+    }
+
+    WaitEstimator<P> getEstimator() {
+        return estimator;
     }
 
     /** Adds a replica that accepts nothing yet. {@code onDrained} runs when it is draining and has no attempt left. */
     public SlotReplica<P> addReplica(
             String model, String digest, Priority priority, ReplicaExecutor<P> executor, Runnable onDrained) {
-        SlotReplica<P> replica = new SlotReplica<>(model, digest, priority, executor, onDrained, scheduler.getNanos());
+        SlotReplica<P> replica = new SlotReplica<>(model, digest, priority, executor, onDrained, new SlotUsage(limits));
         replicas.add(replica);
         return replica;
     }
@@ -63,9 +75,7 @@ public final class SlotScheduler<P> {
     /** Returns the slots that are neither exclusive nor part of a guaranteed share. */
     public double getUnreservedSlots() {
         return table.getSharedCount()
-                - replicas.stream()
-                        .mapToDouble(replica -> replica.reservedShare)
-                        .sum();
+                - replicas.stream().mapToDouble(SlotReplica::getReservedShare).sum();
     }
 
     /** Returns whether the reserves may grow by {@code addedSlots}. */
@@ -73,10 +83,10 @@ public final class SlotScheduler<P> {
         return addedSlots <= getUnreservedSlots() + SHARE_TOLERANCE;
     }
 
-    /** Sets a reserve that {@link #canReserve} has allowed. A claimed slot first finishes its running attempt. */
+    /** Sets a reserve that {@link #canReserve} has allowed. A claimed slot's attempt runs until the owner needs it. */
     public void setReserve(SlotReplica<P> replica, int exclusiveSlotCount, double reservedShare) {
-        replica.isWithinReserve(scheduler.getNanos());
-        replica.reservedShare = reservedShare;
+        chargeSlotTime();
+        replica.usage.setShare(reservedShare);
         if (exclusiveSlotCount == replica.getExclusiveSlotCount()) {
             return;
         }
@@ -85,10 +95,7 @@ public final class SlotScheduler<P> {
     }
 
     public void setPriority(SlotReplica<P> replica, Priority priority) {
-        if (replica.priority != priority) {
-            replica.priority = priority;
-            replica.virtualNanos = 0;
-        }
+        replica.priority = priority;
     }
 
     public void startServing(SlotReplica<P> replica, long warmUpNanos) {
@@ -104,24 +111,22 @@ public final class SlotScheduler<P> {
         setReserve(replica, 0, 0);
     }
 
-    /** Refuses the replica's queued attempts. */
-    public void refuseQueued(SlotReplica<P> replica, Refused.Cause cause) {
-        while (!replica.queue.isEmpty()) {
-            dequeueAttempt(replica.queue.element()).refuse(cause, 0);
-        }
+    /** Refuses the replica's attempts, and stops those that have started. */
+    public void refuseAttempts(SlotReplica<P> replica, Refused.Cause cause) {
+        listAttempts(replica).forEach(attempt -> stopAttempt(replica, attempt, cause));
     }
 
-    /** Removes a replica whose process is being stopped. Its running attempts fail with {@code errorMessage}. */
+    /** Removes a replica whose process is being stopped. Its started attempts fail with {@code errorMessage}. */
     public void removeReplica(SlotReplica<P> replica, String errorMessage) {
         drainReplica(replica);
         replica.draining = false;
         replicas.remove(replica);
-        refuseQueued(replica, Refused.Cause.NOT_READY);
-        for (Slot<P> slot : slots) {
-            Attempt<P> attempt = slot.attempt;
-            if (attempt != null && attempt.replica == replica) {
-                slot.attempt = null;
-                attempt.complete(Completed.Status.MODEL_FAILED, errorMessage, null);
+        for (Attempt<P> attempt : listAttempts(replica)) {
+            if (attempt.getState() == Attempt.State.QUEUED) {
+                stopAttempt(replica, attempt, Refused.Cause.NOT_READY);
+            } else {
+                endAttempt(replica, attempt);
+                attempt.failWithProcess(errorMessage);
             }
         }
     }
@@ -130,20 +135,31 @@ public final class SlotScheduler<P> {
     public void applyChanges() {
         for (SlotReplica<P> replica : replicas) {
             if (table.countUsableSlots(replica) == 0) {
-                refuseQueued(replica, Refused.Cause.BUSY);
+                refuseWaiting(replica);
             }
         }
-        // Exclusive slots first, so that their owners take no shared slot that they do not need.
-        slots.stream().filter(slot -> slot.owner != null).forEach(this::fillSlot);
-        slots.forEach(this::fillSlot);
+        assignSlots();
         List.copyOf(replicas).forEach(this::checkDrained);
     }
 
+    /** Every slot is exclusive to other replicas, so the gateways should try another worker. */
+    private void refuseWaiting(SlotReplica<P> replica) {
+        listAttempts(replica).stream()
+                .filter(attempt -> attempt.getState() != Attempt.State.RUNNING)
+                .forEach(attempt -> stopAttempt(replica, attempt, Refused.Cause.BUSY));
+    }
+
     private void checkDrained(SlotReplica<P> replica) {
-        if (replica.draining && replica.runningCount == 0 && replica.queue.isEmpty()) {
+        if (replica.draining && !replica.hasPendingAttempts()) {
             replica.draining = false;
             replica.onDrained.run();
+            // Removing the replica frees the slots of its cancelled attempts.
+            assignSlots();
         }
+    }
+
+    private List<Attempt<P>> listAttempts(SlotReplica<P> replica) {
+        return Stream.concat(replica.queue.stream(), replica.started.stream()).toList();
     }
 
     @Nullable
@@ -158,202 +174,206 @@ public final class SlotScheduler<P> {
     }
 
     /** Starts, queues or refuses an attempt for an accepting replica. */
-    void submitAttempt(Attempt<P> attempt) {
-        SlotReplica<P> replica = attempt.replica;
-        DispatchMode mode = attempt.dispatch.getMode();
+    void submitAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
         if (attempt.isExpired(attempt.arrivalNanos)) {
             attempt.refuse(Refused.Cause.EXPIRED, 0);
             return;
         }
-        boolean includeShared = mode != DispatchMode.START_EXCLUSIVE;
-        Slot<P> selected = table.findIdleSlot(replica, includeShared);
-        if (selected != null) {
-            startAttempt(selected, attempt);
+        // Waiting attempts whose rank has risen since the last event go first.
+        assignSlots();
+        Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
+        if (slot != null) {
+            occupySlot(slot, replica, attempt);
             attempt.onAccepted(0);
-            return;
+        } else if (table.countUsableSlots(replica) == 0) {
+            attempt.refuse(Refused.Cause.BUSY, limits.maxQueueNanos());
+        } else {
+            enqueueOrRefuse(replica, attempt);
         }
-        if (table.countUsableSlots(replica) == 0) {
-            attempt.refuse(Refused.Cause.BUSY, MAX_QUEUE_NANOS);
-            return;
-        }
-        long waitNanos = Math.max(1, estimateWaitNanos(replica, includeShared));
-        if ((mode == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
-                && hasQueueCapacity(attempt, waitNanos)) {
-            enqueueAttempt(attempt);
+        assignSlots();
+    }
+
+    private void enqueueOrRefuse(SlotReplica<P> replica, Attempt<P> attempt) {
+        long waitNanos = Math.max(1, estimator.estimateWaitNanos(replica, attempt.acceptsSharedSlot()));
+        if ((attempt.dispatch.getMode() == DispatchMode.QUEUE || waitNanos <= attempt.dispatch.getMaxWaitNanos())
+                && hasQueueCapacity(replica, attempt, waitNanos)) {
+            replica.queue.add(attempt);
+            queueBytes += attempt.inputBytes;
+            expiryTimer.scheduleBy(attempt.getExpiryNanos());
             attempt.onAccepted(waitNanos);
         } else {
             attempt.refuse(Refused.Cause.BUSY, waitNanos);
         }
     }
 
-    /** Returns how long the replica's next attempt is expected to wait for a slot; 0 if one is idle. */
-    long estimateWaitNanos(SlotReplica<P> replica, boolean includeShared) {
-        long precedingNanos = 0;
-        for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
-            SlotReplica<P> other = replicas.get(index);
-            precedingNanos += order.countPreceding(other, replica) * other.getServiceNanos();
-        }
-        long firstNanos = MAX_QUEUE_NANOS + replica.getServiceNanos();
-        long secondNanos = Long.MAX_VALUE;
-        for (int index = 0; index < slots.size(); index++) {
-            Slot<P> slot = slots.get(index);
-            if (slot.isUsableBy(replica, includeShared)) {
-                long freeInNanos = slot.getFreeInNanos(scheduler.getNanos())
-                        + (slot.owner == null ? precedingNanos / table.getSharedCount() : 0);
-                secondNanos = Math.min(secondNanos, Math.max(firstNanos, freeInNanos));
-                firstNanos = Math.min(firstNanos, freeInNanos);
-            }
-        }
-        int queuedCount = replica.queue.size();
-        if (queuedCount == 0) {
-            return firstNanos;
-        }
-        // The head of the queue takes the first slot; the next attempt gets the second, or the first again.
-        return Math.min(secondNanos, firstNanos + replica.getServiceNanos())
-                + (queuedCount - 1) * replica.getServiceNanos() / Math.max(1, table.countUsableSlots(replica));
-    }
-
-    /** Returns the attempts that occupy the replica's usable slots or are queued ahead of its next attempt. */
-    int countBacklog(SlotReplica<P> replica) {
-        int backlog = replica.queue.size();
-        for (int index = 0; index < slots.size(); index++) {
-            Slot<P> slot = slots.get(index);
-            backlog += slot.attempt != null && slot.isUsableBy(replica, true) ? 1 : 0;
-        }
-        for (int index = 0; queueLength > 0 && index < replicas.size(); index++) {
-            backlog += order.countPreceding(replicas.get(index), replica);
-        }
-        return backlog;
-    }
-
-    /** Passes the owner of each exclusive slot that has been idle for a whole service time to {@code consumer}. */
-    void visitIdleExclusiveSlots(Consumer<SlotReplica<P>> consumer) {
-        long nowNanos = scheduler.getNanos();
-        for (Slot<P> slot : slots) {
-            SlotReplica<P> owner = slot.owner;
-            if (owner != null
-                    && owner.accepting
-                    && slot.attempt == null
-                    && nowNanos - slot.idleSinceNanos >= owner.getServiceNanos()) {
-                slot.idleSinceNanos = nowNanos;
-                consumer.accept(owner);
-            }
-        }
-    }
-
-    private boolean hasQueueCapacity(Attempt<P> attempt, long waitNanos) {
-        int length = attempt.replica.queue.size();
-        int usableSlotCount = table.countUsableSlots(attempt.replica);
+    private boolean hasQueueCapacity(SlotReplica<P> replica, Attempt<P> attempt, long waitNanos) {
+        int length = replica.queue.size();
+        int usableSlotCount = table.countUsableSlots(replica);
         // A replica's first attempt is exempt from the byte limit, so that one model cannot take another's queue.
         return length == 0
-                || (queueBytes + attempt.inputBytes <= MAX_QUEUE_BYTES
-                        && length < MAX_QUEUE_PER_SLOT * usableSlotCount
-                        && (length < MIN_QUEUE_PER_SLOT * usableSlotCount || waitNanos <= MAX_QUEUE_NANOS));
+                || (queueBytes + attempt.inputBytes <= limits.maxQueueBytes()
+                        && length < limits.maxQueuePerSlot() * usableSlotCount
+                        && (length < limits.minQueuePerSlot() * usableSlotCount
+                                || waitNanos <= limits.maxQueueNanos()));
     }
 
-    private void enqueueAttempt(Attempt<P> attempt) {
-        attempt.replica.queue.add(attempt);
-        queueLength++;
-        queueBytes += attempt.inputBytes;
-        scheduleSweep(attempt);
-    }
-
-    private Attempt<P> dequeueAttempt(Attempt<P> attempt) {
-        attempt.replica.queue.remove(attempt);
-        queueLength--;
+    private void dequeueAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
+        replica.queue.remove(attempt);
         queueBytes -= attempt.inputBytes;
-        return attempt;
     }
 
-    /** Refuses an attempt that has not started. A running attempt finishes. */
-    void cancelAttempt(Attempt<P> attempt) {
-        if (!attempt.started) {
-            dequeueAttempt(attempt).refuse(Refused.Cause.CANCELLED, 0);
-            checkDrained(attempt.replica);
-        }
+    void cancelAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
+        stopAttempt(replica, attempt, Refused.Cause.CANCELLED);
+        checkDrained(replica);
     }
 
-    /** Ensures a sweep soon after the attempt's deadline. Few attempts wait that long, so one timer serves them all. */
-    private void scheduleSweep(Attempt<P> attempt) {
-        long nowNanos = scheduler.getNanos();
-        long delayNanos = Math.max(EXPIRY_SWEEP_NANOS, attempt.dispatch.getDeadlineNanos() - nowNanos);
-        if (sweepTimer == null || sweepNanos - nowNanos - EXPIRY_SWEEP_NANOS > delayNanos) {
-            if (sweepTimer != null) {
-                sweepTimer.cancel();
-            }
-            sweepNanos = nowNanos + delayNanos;
-            sweepTimer = scheduler.schedule(delayNanos, this::refuseExpired);
-        }
-    }
-
-    private void refuseExpired() {
-        sweepTimer = null;
-        if (queueLength == 0) {
+    private void stopAttempt(SlotReplica<P> replica, Attempt<P> attempt, Refused.Cause cause) {
+        if (attempt.getState() == Attempt.State.ENDED || attempt.isCancelled()) {
             return;
         }
+        if (attempt.getState() == Attempt.State.QUEUED) {
+            chargeSlotTime();
+            dequeueAttempt(replica, attempt);
+            attempt.refuse(cause, 0);
+            attempt.end(scheduler.getNanos());
+        } else {
+            attempt.cancel();
+            attempt.refuse(cause, 0);
+        }
+    }
+
+    private void stopExpiredAttempts() {
         long nowNanos = scheduler.getNanos();
         for (SlotReplica<P> replica : List.copyOf(replicas)) {
-            for (Attempt<P> attempt : List.copyOf(replica.queue)) {
+            for (Attempt<P> attempt : listAttempts(replica)) {
                 if (attempt.isExpired(nowNanos)) {
-                    dequeueAttempt(attempt).refuse(Refused.Cause.EXPIRED, 0);
+                    stopAttempt(replica, attempt, Refused.Cause.EXPIRED);
                 } else {
-                    scheduleSweep(attempt);
+                    expiryTimer.scheduleBy(attempt.getExpiryNanos());
                 }
             }
             checkDrained(replica);
         }
     }
 
-    private void fillSlot(Slot<P> slot) {
-        while (slot.attempt == null && queueLength > 0) {
-            SlotReplica<P> replica = slot.owner != null ? slot.owner : order.selectReplica();
-            if (replica == null || replica.queue.isEmpty()) {
-                return;
-            }
-            Attempt<P> attempt = dequeueAttempt(replica.queue.element());
-            if (attempt.isExpired(scheduler.getNanos())) {
-                attempt.refuse(Refused.Cause.EXPIRED, 0);
-                checkDrained(replica);
-            } else {
-                startAttempt(slot, attempt);
+    /** Must precede every change of who holds or awaits a shared slot. */
+    private void chargeSlotTime() {
+        long elapsedNanos = scheduler.getNanos() - chargedUntilNanos;
+        chargedUntilNanos += elapsedNanos;
+        for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
+            SlotReplica<P> replica = replicas.get(index);
+            replica.usage.charge(elapsedNanos, table.countSharedSlotsOf(replica), replica.isWaitingForSharedSlot());
+        }
+        for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
+            forgetExpiredSlotTime(replicas.get(index));
+        }
+    }
+
+    private void forgetExpiredSlotTime(SlotReplica<P> replica) {
+        long expiredNanos = replica.usage.getExpiredNanos();
+        for (int index = 0; expiredNanos > 0 && index < replicas.size(); index++) {
+            if (replicas.get(index).priority == replica.priority) {
+                replicas.get(index).usage.forgetSlotTime(expiredNanos);
             }
         }
     }
 
-    private void startAttempt(Slot<P> slot, Attempt<P> attempt) {
-        SlotReplica<P> replica = attempt.replica;
-        attempt.started = true;
-        attempt.startNanos = scheduler.getNanos();
-        replica.runningCount++;
-        slot.attempt = attempt;
-        slot.shared = slot.owner == null;
-        if (slot.shared) {
-            order.chargeStart(slot, replica);
+    /** Gives every waiting attempt the slot that it is entitled to. Ranks do not change meanwhile, so this ends. */
+    private void assignSlots() {
+        chargeSlotTime();
+        while (assignNextSlot()) {}
+        boolean contended = false;
+        for (int index = 0; index < replicas.size(); index++) {
+            SlotReplica<P> replica = replicas.get(index);
+            contended |= table.countSharedSlotsOf(replica) < table.getSharedCount() && replica.isWaitingForSharedSlot();
         }
-        replica.executor.execute(
-                slot.index,
-                attempt.input,
-                (status, errorMessage, output) -> finishAttempt(slot, attempt, status, errorMessage, output));
+        if (contended) {
+            quantumTimer.scheduleBy(scheduler.getNanos() + limits.quantumNanos());
+        } else {
+            quantumTimer.cancel();
+        }
+    }
+
+    /** Serves the highest-ranked replica that has a waiting attempt and an available slot. Returns false if none has. */
+    private boolean assignNextSlot() {
+        SlotReplica<P> replica = null;
+        Slot<P> slot = null;
+        for (int index = 0; index < replicas.size(); index++) {
+            SlotReplica<P> candidate = replicas.get(index);
+            if (candidate.countWaiting() > 0 && (replica == null || order.precedes(candidate, replica))) {
+                Slot<P> available = order.findAvailableSlot(candidate, candidate.isWaitingForSharedSlot());
+                if (available != null) {
+                    replica = candidate;
+                    slot = available;
+                }
+            }
+        }
+        if (replica == null || slot == null) {
+            return false;
+        }
+        Attempt<P> attempt = Objects.requireNonNull(replica.findNextAttempt(slot.owner == null));
+        if (attempt.getState() == Attempt.State.QUEUED) {
+            dequeueAttempt(replica, attempt);
+            if (attempt.isExpired(scheduler.getNanos())) {
+                attempt.refuse(Refused.Cause.EXPIRED, 0);
+                attempt.end(scheduler.getNanos());
+                return true;
+            }
+        }
+        occupySlot(slot, replica, attempt);
+        return true;
+    }
+
+    private void occupySlot(Slot<P> slot, SlotReplica<P> replica, Attempt<P> attempt) {
+        long nowNanos = scheduler.getNanos();
+        Slot.Occupant<P> preempted = slot.occupant;
+        if (preempted != null) {
+            preemptionCount++;
+            preempted.attempt().suspend(nowNanos);
+            if (table.countUsableSlots(preempted.replica()) == 0) {
+                refuseWaiting(preempted.replica());
+            }
+        }
+        slot.occupant = new Slot.Occupant<>(replica, attempt);
+        if (attempt.getState() == Attempt.State.SUSPENDED) {
+            attempt.resume(slot.index, nowNanos);
+            return;
+        }
+        replica.started.add(attempt);
+        attempt.start(
+                replica.executor.execute(
+                        slot.index,
+                        attempt.input,
+                        (status, errorMessage, output) ->
+                                finishAttempt(replica, attempt, status, errorMessage, output)),
+                nowNanos);
+        expiryTimer.scheduleBy(attempt.getExpiryNanos());
     }
 
     private void finishAttempt(
-            Slot<P> slot, Attempt<P> attempt, Completed.Status status, String errorMessage, @Nullable P output) {
-        if (attempt.equals(slot.attempt)) {
-            SlotReplica<P> replica = attempt.replica;
-            long serviceNanos = scheduler.getNanos() - attempt.startNanos;
-            if (slot.shared) {
-                order.chargeFinish(slot, replica, serviceNanos);
+            SlotReplica<P> replica,
+            Attempt<P> attempt,
+            Completed.Status status,
+            String errorMessage,
+            @Nullable P output) {
+        // An attempt that removeReplica has failed has ended already.
+        if (attempt.getState() != Attempt.State.ENDED) {
+            endAttempt(replica, attempt);
+            long runNanos = attempt.getRunNanos(scheduler.getNanos());
+            // A stopped attempt would have taken longer still, so it can only raise the estimate.
+            if (attempt.isCancelled() ? runNanos > replica.getServiceNanos() : status == Completed.Status.OK) {
+                replica.recordServiceTime(runNanos);
             }
-            if (status == Completed.Status.OK) {
-                replica.recordServiceTime(serviceNanos);
-            }
-            replica.runningCount--;
-            slot.attempt = null;
-            slot.idleSinceNanos = scheduler.getNanos();
-            fillSlot(slot);
+            assignSlots();
         }
-        // An attempt that removeReplica has failed ignores this result.
         attempt.complete(status, errorMessage, output);
-        checkDrained(attempt.replica);
+        checkDrained(replica);
+    }
+
+    private void endAttempt(SlotReplica<P> replica, Attempt<P> attempt) {
+        chargeSlotTime();
+        attempt.end(scheduler.getNanos());
+        replica.started.remove(attempt);
+        table.vacateSlotOf(attempt);
     }
 }

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.core.slots;
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A worker's execution slots, and which replicas own them. */
 final class SlotTable<P> {
@@ -15,7 +14,7 @@ final class SlotTable<P> {
         this.scheduler = scheduler;
         sharedCount = slotCount;
         for (int index = 0; index < slotCount; index++) {
-            slots.add(new Slot<>(index, scheduler.getNanos()));
+            slots.add(new Slot<>(index));
         }
     }
 
@@ -31,19 +30,24 @@ final class SlotTable<P> {
         return sharedCount + replica.getExclusiveSlotCount();
     }
 
-    /** Returns an idle slot that {@code replica} may use, its own if possible. */
-    @Nullable
-    Slot<P> findIdleSlot(SlotReplica<P> replica, boolean includeShared) {
-        Slot<P> selected = null;
+    /** Returns how many slots that are not its own run attempts of {@code replica}. */
+    int countSharedSlotsOf(SlotReplica<P> replica) {
+        int slotCount = 0;
         for (int index = 0; index < slots.size(); index++) {
             Slot<P> slot = slots.get(index);
-            if (slot.isUsableBy(replica, includeShared)
-                    && slot.attempt == null
-                    && (selected == null || (selected.owner == null && slot.owner != null))) {
-                selected = slot;
+            slotCount += slot.occupant != null && slot.occupant.replica() == replica && slot.owner != replica ? 1 : 0;
+        }
+        return slotCount;
+    }
+
+    /** Has no effect unless {@code attempt} is running. */
+    void vacateSlotOf(Attempt<P> attempt) {
+        for (int index = 0; index < slots.size(); index++) {
+            Slot<P> slot = slots.get(index);
+            if (slot.occupant != null && slot.occupant.attempt().equals(attempt)) {
+                slot.occupant = null;
             }
         }
-        return selected;
     }
 
     /** Releases slots of {@code replica}, or claims the shared ones that are expected to be free first. */

@@ -20,6 +20,7 @@ import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -225,8 +226,10 @@ final class SimulatedWorker {
             }
 
             @Override
-            public void execute(int slotIndex, String input, Completion<String> completion) {
-                scheduler.schedule(
+            public Execution execute(int slotIndex, String input, Completion<String> completion) {
+                return new TimedExecution(
+                        scheduler,
+                        slotIndex,
                         pool.getServiceNanos(model.getName()),
                         () -> completion.complete(Completed.Status.OK, "", input));
             }

@@ -22,6 +22,7 @@ import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -55,9 +56,11 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     long exitNanos = MILLI;
     long lastAttemptId;
     Runnable onStart = () -> {};
+    private final int slotCount;
     private long sequence;
 
     FakeWorker(int slotCount, int replicaCapacity, int maxModels) {
+        this.slotCount = slotCount;
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(replicaCapacity * MODEL_BYTES)
@@ -224,9 +227,10 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     final class FakeProcess implements Instance<Long> {
         final String model;
         final Events events;
-        final BitSet busySlots = new BitSet();
+        final List<TimedExecution> executions = new ArrayList<>();
         BitSet exclusiveSlots = new BitSet();
         long serviceNanos = SERVICE_NANOS;
+        boolean ignoresCancellation;
         boolean live;
         boolean stopped;
 
@@ -245,7 +249,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         @Override
         public void stopProcess() {
             stopped = true;
-            busySlots.clear();
+            executions.forEach(TimedExecution::cancel);
             clock.schedule(exitNanos, () -> {
                 live = false;
                 events.onExited();
@@ -258,21 +262,52 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         }
 
         @Override
-        public void execute(int slotIndex, Long input, Completion<Long> completion) {
+        public Execution execute(int slotIndex, Long input, Completion<Long> completion) {
+            checkSlot(slotIndex);
+            if (executions.size() == slotCount) {
+                throw new AssertionError(model + " has more unfinished requests than there are slots");
+            }
+            starts.add(new Start(input, model, slotIndex, clock.getNanos()));
+            onStart.run();
+            TimedExecution execution = new TimedExecution(clock, slotIndex, serviceNanos, () -> {
+                executions.removeIf(TimedExecution::hasEnded);
+                completion.complete(Completed.Status.OK, "", input);
+            });
+            executions.add(execution);
+            return new Execution() {
+                @Override
+                public void suspend() {
+                    execution.suspend();
+                }
+
+                @Override
+                public void resume(int nextSlotIndex) {
+                    checkSlot(nextSlotIndex);
+                    execution.resume(nextSlotIndex);
+                }
+
+                @Override
+                public void cancel() {
+                    if (!ignoresCancellation) {
+                        execution.cancel();
+                    }
+                }
+
+                @Override
+                public long getCpuNanos() {
+                    return execution.getCpuNanos();
+                }
+            };
+        }
+
+        private void checkSlot(int slotIndex) {
             for (FakeProcess other : processes) {
                 if (stopped
-                        || other.busySlots.get(slotIndex)
+                        || other.executions.stream().anyMatch(execution -> execution.getSlotIndex() == slotIndex)
                         || (other != this && other.exclusiveSlots.get(slotIndex))) {
                     throw new AssertionError(model + " may not run on slot " + slotIndex);
                 }
             }
-            busySlots.set(slotIndex);
-            starts.add(new Start(input, model, slotIndex, clock.getNanos()));
-            onStart.run();
-            clock.schedule(serviceNanos, () -> {
-                busySlots.clear(slotIndex);
-                completion.complete(Completed.Status.OK, "", input);
-            });
         }
 
         @Override

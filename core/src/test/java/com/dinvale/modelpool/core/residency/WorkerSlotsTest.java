@@ -66,7 +66,8 @@ class WorkerSlotsTest {
 
         assertThat(countStarts(worker, "bulk")).isBetween(250L, 260L);
         assertThat(countStarts(worker, "standard")).isZero();
-        assertThat(worker.starts).hasSize(1000);
+        // One attempt may be suspended at the end.
+        assertThat(worker.starts).hasSizeBetween(1000, 1001);
     }
 
     @Test
@@ -101,6 +102,7 @@ class WorkerSlotsTest {
         FakeWorker worker = new FakeWorker(1, 3, 3);
         worker.loadModel("standard", 0, 0);
         worker.processes.getLast().serviceNanos = 10_000 * MILLI;
+        worker.processes.getLast().ignoresCancellation = true;
         long running = worker.sendDispatch("standard");
         long late = worker.sendDispatch("standard", DispatchMode.QUEUE, 0);
         long expiring = worker.sendDispatch("standard", DispatchMode.QUEUE, 100 * MILLI);
@@ -110,10 +112,10 @@ class WorkerSlotsTest {
         worker.clock.advanceBy(150 * MILLI);
 
         assertThat(LongStream.of(running, late, expiring, cancelled).mapToObj(worker::getOutcome))
-                .containsExactly("PENDING", "EXPIRED", "EXPIRED", "CANCELLED");
+                .containsExactly("CANCELLED", "EXPIRED", "EXPIRED", "CANCELLED");
         worker.clock.advanceBy(20_000 * MILLI);
         assertThat(worker.starts).hasSize(1);
-        assertThat(worker.getOutcome(running)).isEqualTo("OK");
+        assertThat(worker.unreleasedPayloads).isEmpty();
     }
 
     @Test

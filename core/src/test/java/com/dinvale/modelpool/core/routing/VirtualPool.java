@@ -20,6 +20,7 @@ import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
+import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -351,15 +352,18 @@ final class VirtualPool {
         }
 
         @Override
-        public void execute(int slotIndex, Request input, Completion<Request> completion) {
+        public Execution execute(int slotIndex, Request input, Completion<Request> completion) {
             executionCount++;
             sharedExecutionCount += exclusiveSlots.get(slotIndex) ? 0 : 1;
             input.executionCount++;
             input.lastStartNanos = clock.getNanos();
             boolean succeeds = status == Completed.Status.OK;
-            scheduleReply(
+            Runnable reply = () -> completion.complete(status, succeeds ? "" : "injected", succeeds ? input : null);
+            return new TimedExecution(
+                    clock,
+                    slotIndex,
                     succeeds ? serviceNanos.getAsLong() : 100_000,
-                    () -> completion.complete(status, succeeds ? "" : "injected", succeeds ? input : null));
+                    () -> runTask(() -> worker.runTask(reply)));
         }
 
         @Override

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Keeps other work off the CPU time of critical models.
  *
  * <ul>
- *   <li>Affinity, if the worker has exactly one CPU per slot: each slot is a CPU. A load runs on the replica's
+ *   <li>Affinity, if the worker has exactly one core or hardware thread per slot: each slot is one of them. A load runs on the replica's
  *       exclusive slots if it has any. Other loads, and every process's compiler and collector, run on the shared slots.
  *   <li>Priority, always: the processes of non-critical models and the worker's loader threads rank equally, below the
  *       critical models and the worker's event loop. A load therefore takes its time from the shared slots, and a busy
@@ -51,19 +51,20 @@ public final class CpuIsolation {
     private final CpuRank.Scale scale;
     private final SchedulingSession session = new SchedulingSession(Path.of("/proc/self"));
 
-    /** Empty if slots are not bound to CPUs. */
-    private final int[] cpuBySlot;
+    /** The cores or hardware threads of the worker. Slot {@code i} has the one at {@code i + rotation}. */
+    private final List<BitSet> units;
+
+    private final int rotation;
+    private final boolean bindsSlots;
 
     private final Set<Integer> loaderThreadIds = ConcurrentHashMap.newKeySet();
     private volatile BitSet loaderSlots = new BitSet();
 
     /** {@code rotation} varies the CPU of slot 0, so that workers that do share their CPUs spread their reserves. */
     public CpuIsolation(Mode mode, int slotCount, int rotation) {
-        int[] cpus = Linux.getAffinity().stream().toArray();
-        cpuBySlot = new int[mode != Mode.NONE && cpus.length == slotCount && slotCount > 1 ? slotCount : 0];
-        for (int index = 0; index < cpuBySlot.length; index++) {
-            cpuBySlot[index] = cpus[Math.floorMod((long) index + rotation, slotCount)];
-        }
+        units = CpuTopology.readTopology().listUnits(slotCount);
+        this.rotation = rotation;
+        bindsSlots = mode != Mode.NONE && units.size() == slotCount && slotCount > 1;
         this.mode = mode != Mode.AUTO ? mode : bindsSlots() && session.isOwned() ? Mode.IDLE : Mode.NICE;
         if (this.mode == Mode.IDLE) {
             scale = CpuRank.Scale.IDLE;
@@ -73,7 +74,7 @@ public final class CpuIsolation {
     }
 
     boolean bindsSlots() {
-        return cpuBySlot.length > 0;
+        return bindsSlots;
     }
 
     /** Makes the calling thread a loader, which fetches or hashes artifacts. */
@@ -142,33 +143,32 @@ public final class CpuIsolation {
         return applied;
     }
 
-    /** Binds each slot's thread to that slot, and the other threads to {@code homeSlots}. */
-    void bindProcess(long pid, Map<Integer, Integer> slotByThreadId, BitSet homeSlots) {
-        if (bindsSlots()) {
-            visitThreads(pid, threadId -> {
-                Integer slotIndex = slotByThreadId.get(threadId);
-                BitSet slots = slotIndex == null ? homeSlots : new BitSet();
-                if (slotIndex != null) {
-                    slots.set(slotIndex);
-                }
+    void bindProcess(long pid, BitSet slots, Set<Integer> excludedThreadIds) {
+        visitThreads(pid, threadId -> {
+            if (!excludedThreadIds.contains(threadId)) {
                 bindThread(threadId, slots);
-            });
-        }
+            }
+        });
     }
 
-    private boolean setRank(int threadId, CpuRank rank) {
+    boolean setRank(int threadId, CpuRank rank) {
         return (mode == Mode.NONE ? CpuRank.NORMAL : rank).applyTo(threadId, scale);
     }
 
-    /** Without any slot, which happens when all are exclusive, the thread may use every CPU. */
     private void bindThread(int threadId, BitSet slots) {
-        if (bindsSlots()) {
-            BitSet cpus = new BitSet();
-            for (int index = 0; index < cpuBySlot.length; index++) {
-                cpus.set(cpuBySlot[index], slots.isEmpty() || slots.get(index));
-            }
-            Linux.setAffinity(threadId, cpus);
+        if (bindsSlots) {
+            setAffinity(threadId, slots);
         }
+    }
+
+    /** Without any slot, which also happens when all are exclusive, the thread may use every CPU. */
+    void setAffinity(int threadId, BitSet slots) {
+        BitSet cpus = new BitSet();
+        if (slots.isEmpty()) {
+            units.forEach(cpus::or);
+        }
+        slots.stream().forEach(slot -> cpus.or(units.get(Math.floorMod((long) slot + rotation, units.size()))));
+        Linux.setAffinity(threadId, cpus);
     }
 
     /** A new thread inherits from its creator, so the listing repeats until it shows no thread that is unvisited. */

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.runtime.Linux;
 
 /**
@@ -18,7 +19,9 @@ enum CpuRank {
     /** The other ready models. */
     SHARED(10, 5, 1_000_000),
     /** The other models until they are ready. */
-    LOADING(10, 10, 4_000_000);
+    LOADING(10, 10, 4_000_000),
+    /** A request that runs on after its cancellation. */
+    DETACHED(19, 19, 4_000_000);
 
     /** A set of nice values for the ranks. */
     enum Scale {
@@ -38,6 +41,10 @@ enum CpuRank {
         this.equalNice = equalNice;
         this.gradedNice = gradedNice;
         this.sliceNanos = sliceNanos;
+    }
+
+    static CpuRank selectServingRank(Priority priority) {
+        return priority == Priority.CRITICAL ? CRITICAL : SHARED;
     }
 
     /** Without the privilege for a negative nice value, uses 0. Returns false if the thread keeps a lower priority. */

@@ -48,7 +48,9 @@ public final class ModelCommand {
             "-Xlog:disable",
             "-Xms4m",
             "-Xmn1m",
-            "-Xmx1g");
+            // Tensors are never on the heap, which therefore fits the runtime's headroom.
+            "-Xmx32m",
+            "-XX:MaxDirectMemorySize=1g");
 
     /**
      * C2 hashes a large input six times faster, and adds a thread and a quarter to the CPU time of a start. That counts
@@ -95,7 +97,7 @@ public final class ModelCommand {
         return cacheDirectory.resolve("model.aot");
     }
 
-    /** The process inherits the worker's log, and nothing of its environment or arguments. */
+    /** The process inherits nothing of the worker's environment or arguments. */
     ProcessBuilder createBuilder(ModelRuntime runtime, long memoryBytes, long launchId) {
         List<String> command = new ArrayList<>(WRAPPERS);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -112,11 +114,8 @@ public final class ModelCommand {
                 runtime.name().toLowerCase(Locale.ROOT),
                 Long.toString(launchId),
                 Integer.toString(slotCount)));
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(workingDirectory.toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectOutput(ProcessBuilder.Redirect.INHERIT)
-                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        ProcessBuilder builder =
+                new ProcessBuilder(command).directory(workingDirectory.toFile()).redirectInput(new File("/dev/null"));
         builder.environment().clear();
         builder.environment().put("LC_ALL", "C.UTF-8");
         builder.environment().put("MALLOC_ARENA_MAX", "1");

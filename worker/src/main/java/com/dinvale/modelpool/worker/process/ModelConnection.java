@@ -17,12 +17,21 @@ import org.slf4j.LoggerFactory;
 final class ModelConnection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ModelConnection.class);
 
-    private final Channel channel;
-    private final LongFunction<@Nullable ModelProcess> processesByLaunchId;
-    private @Nullable ModelProcess process;
-    private int slotIndex;
+    /** The process to which a connection belongs. */
+    interface Listener {
+        void onConnected(ModelConnection connection, int threadIndex, int threadId);
 
-    ModelConnection(Channel channel, LongFunction<@Nullable ModelProcess> processesByLaunchId) {
+        /** The receiver must retain {@code body} to use it after this call. */
+        void onFrame(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) throws IOException;
+
+        void onDisconnected(ModelConnection connection);
+    }
+
+    private final Channel channel;
+    private final LongFunction<@Nullable Listener> processesByLaunchId;
+    private @Nullable Listener process;
+
+    ModelConnection(Channel channel, LongFunction<@Nullable Listener> processesByLaunchId) {
         this.channel = channel;
         this.processesByLaunchId = processesByLaunchId;
     }
@@ -44,7 +53,7 @@ final class ModelConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws IOException {
-        if (input.readableBytes() < ModelProtocol.PREFIX_BYTES) {
+        if (input.readableBytes() < ModelProtocol.REPLY_PREFIX_BYTES) {
             return;
         }
         int bodyBytes = input.getInt(input.readerIndex());
@@ -53,21 +62,21 @@ final class ModelConnection extends ByteToMessageDecoder {
             throw new CorruptedFrameException(
                     "a frame has " + bodyBytes + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
-        if (input.readableBytes() - ModelProtocol.PREFIX_BYTES < bodyBytes) {
+        if (input.readableBytes() - ModelProtocol.REPLY_PREFIX_BYTES < bodyBytes) {
             return;
         }
         byte kind = input.skipBytes(Integer.BYTES).readByte();
+        long cpuNanos = input.readLong();
         ByteBuf body = input.readSlice(bodyBytes);
         if (process != null) {
-            process.onFrame(slotIndex, kind, body);
+            process.onFrame(this, kind, cpuNanos, body);
             return;
         }
         process = kind == ModelProtocol.HELLO ? processesByLaunchId.apply(body.readLong()) : null;
         if (process == null) {
             close();
         } else {
-            slotIndex = body.readInt();
-            process.onConnected(slotIndex, body.readInt(), this);
+            process.onConnected(this, body.readInt(), body.readInt());
         }
     }
 
@@ -83,7 +92,7 @@ final class ModelConnection extends ByteToMessageDecoder {
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
         if (process != null) {
-            process.onDisconnected();
+            process.onDisconnected(this);
         }
     }
 }

@@ -2,98 +2,77 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.ModelProtocol;
-import com.dinvale.modelpool.runtime.ModelRuntime;
 import com.dinvale.modelpool.runtime.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One replica's child process. It starts while the artifact is still being fetched. Confined to the worker's loop. */
-public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
-    private static final int MAX_PENDING_PROBES = 256;
-
+/** Takes one replica's process from its start to its exit. Confined to the worker's loop. */
+public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelConnection.Listener {
     /** A closed connection usually means an exit, whose status is worth this wait. */
     private static final long EXIT_STATUS_TIMEOUT_NANOS = 20_000_000;
 
-    private static final long PERMIT_TIMEOUT_NANOS = 3_000_000_000L;
+    private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
 
-    private static final Logger LOG = LoggerFactory.getLogger(ModelProcess.class);
+    /** The states follow in this order, and each may go to {@code STOPPED}. */
+    private enum State {
+        /** The replica's memory is not reserved yet. */
+        CREATED,
+        /** The process starts and connects while its artifact is fetched and copied to memory. */
+        STARTING,
+        LOADING,
+        READY,
+        STOPPED
+    }
 
-    private final ModelProcesses owner;
-    private final long launchId;
+    private final ProcessContext context;
     private final ReplicaHost.Events events;
     private final ArtifactImage image;
-    private final ProcessWatchdog watchdog;
-    private final List<Slot> slots = new ArrayList<>();
-    private final Map<Integer, Integer> slotByThreadId = new HashMap<>();
-    private final Queue<Runnable> pendingProbes = new ArrayDeque<>(1);
-    private final CompletableFuture<@Nullable Void> exit = new CompletableFuture<>();
-
-    /** Completes when the process has connected or is stopped. */
-    private final CompletableFuture<@Nullable Void> startUp = new CompletableFuture<>();
-
     private final long memoryBytes;
+    private final ChildProcess child;
+    private final List<RequestThread> threads = new ArrayList<>();
+    private final CompletableFuture<@Nullable Void> exit = new CompletableFuture<>();
+    private State state = State.CREATED;
     private ModelPolicy model;
     private BitSet exclusiveSlots = new BitSet();
-    private @Nullable Process process;
     private @Nullable ModelConnection control;
     private @Nullable Path artifact;
+    private @Nullable MemoryLimit memoryLimit;
+    private @Nullable RequestRunner runner;
     private long handOverNanos;
     private long loadTicks;
-    private boolean spawned;
-    private boolean loadSent;
-    private boolean ready;
-    private boolean stopped;
+    private int stoppedTicks;
 
     ModelProcess(
-            ModelProcesses owner, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
-        this.image = image;
-        this.owner = owner;
-        this.launchId = launchId;
+            ProcessContext context, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
+        this.context = context;
         this.model = model;
         this.events = events;
+        this.image = image;
         memoryBytes = model.getMemoryBytes();
-        watchdog = new ProcessWatchdog(memoryBytes);
-        for (int index = 0; index < owner.command.getSlotCount(); index++) {
-            slots.add(new Slot());
-        }
+        child = new ChildProcess(context, model, launchId);
     }
 
     /** Completes on the loop once the process has exited, or was stopped before it started. */
     public CompletableFuture<@Nullable Void> getExit() {
         return exit;
-    }
-
-    private void onImageLoaded(Path file, @Nullable Throwable failure) {
-        if (failure != null) {
-            reportFailure(ReplicaFailure.Kind.FETCH_FAILED, String.valueOf(failure.getMessage()));
-            return;
-        }
-        artifact = file;
-        owner.updateAffinities();
-        beginLoad();
     }
 
     boolean isAwaitingArtifact() {
@@ -102,246 +81,125 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
 
     @Override
     public void startProcess() {
-        if (model.getPriority() == Priority.CRITICAL || owner.isolation.bindsSlots()) {
-            spawnProcess();
-        } else {
-            owner.loop.schedule(PERMIT_TIMEOUT_NANOS, this::spawnProcess);
-            // Starting the permit's thread blocks until that thread has run.
-            owner.launcher.execute(
-                    () -> owner.startPermits.acquirePermit(startUp).thenRunAsync(this::spawnProcess, owner.loop));
-        }
-        image.loadImage().whenCompleteAsync(this::onImageLoaded, owner.loop);
-    }
-
-    private void spawnProcess() {
-        if (spawned || stopped) {
-            return;
-        }
-        spawned = true;
-        String runtimeName = model.getRuntime();
-        boolean critical = model.getPriority() == Priority.CRITICAL;
-        owner.launcher.execute(() -> {
-            try {
-                Process child = owner.command
-                        .createBuilder(ModelRuntime.parseName(runtimeName), memoryBytes, launchId)
-                        .start();
-                if (!critical) {
-                    owner.isolation.setProcessRank(child.pid(), CpuRank.LOADING);
-                }
-                owner.loop.execute(() -> onSpawned(child));
-                child.onExit().thenRunAsync(() -> onProcessExit(child.exitValue()), owner.loop);
-            } catch (IOException | RuntimeException | OutOfMemoryError e) {
-                owner.loop.execute(() -> {
-                    reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot start the model process: " + e.getMessage());
-                    finishExit();
-                });
-            }
+        state = State.STARTING;
+        child.startProcess(model.getPriority(), this::onSpawned, cause -> {
+            reportCrash(cause);
+            finishExit();
         });
+        image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
     }
 
-    private void onSpawned(Process child) {
-        process = child;
-        if (stopped) {
-            child.destroyForcibly();
-        }
-        owner.updateAffinities();
-        sendLoad();
-    }
-
-    private void onProcessExit(int status) {
-        reportCrash(status > 128 ? "was killed by signal " + (status - 128) : "exited with status " + status);
-        finishExit();
+    private void onSpawned() {
+        context.affinityUpdater().run();
+        onStartProgress();
     }
 
     private void finishExit() {
-        owner.removeProcess(launchId);
         exit.complete(null);
         events.onExited();
     }
 
-    private void beginLoad() {
-        if (!stopped) {
-            handOverNanos = owner.loop.getNanos();
-            owner.loop.execute(events::onLoading);
-            sendLoad();
-        }
-    }
-
-    private void sendLoad() {
-        if (loadSent
-                || stopped
-                || artifact == null
-                || process == null
-                || control == null
-                || slotByThreadId.size() < slots.size()) {
-            return;
-        }
-        loadSent = true;
-        ProcessSample sample = ProcessSample.readSample(process.pid());
-        if (sample != null) {
-            watchdog.setBaseResidentBytes(sample.residentBytes());
-        }
-        owner.updateAffinities();
-        ByteBuf request = Unpooled.buffer().writeLong(handOverNanos).writeLong(memoryBytes);
-        control.writeFrame(
-                ModelProtocol.LOAD,
-                request.writeBytes(artifact.toAbsolutePath().toString().getBytes(UTF_8)));
-    }
-
-    @Override
-    public void stopProcess() {
-        if (stopped) {
-            return;
-        }
-        stopped = true;
-        startUp.complete(null);
-        if (process != null) {
-            process.destroyForcibly();
-        } else if (!spawned) {
-            owner.loop.execute(this::finishExit);
-        }
-    }
-
-    /** Lets the process exit by itself, which a training run needs in order to write its cache. */
-    void requestExit() {
-        stopped = true;
-        Objects.requireNonNull(control).close();
-    }
-
-    @Override
-    public void updateModel(ModelPolicy next) {
-        boolean critical = next.getPriority() == Priority.CRITICAL;
-        boolean changed = critical != (model.getPriority() == Priority.CRITICAL);
-        model = next;
-        if (changed && (ready || !critical)) {
-            updatePriority();
-        }
-    }
-
-    /** Gives the process the rank at which it serves, which is higher than the one at which it loads. */
-    private void updatePriority() {
-        Process child = process;
-        String name = model.getName();
-        boolean critical = model.getPriority() == Priority.CRITICAL;
-        if (child != null) {
-            owner.launcher.execute(() -> {
-                if (child.isAlive()
-                        && !owner.isolation.setProcessRank(child.pid(), critical ? CpuRank.CRITICAL : CpuRank.SHARED)
-                        && critical) {
-                    LOG.warn(
-                            "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
-                                    + " because the worker lacks CAP_SYS_NICE",
-                            name);
-                }
-            });
+    private void onImageLoaded(Path file, @Nullable Throwable failure) {
+        if (failure != null) {
+            reportFailure(ReplicaFailure.Kind.FETCH_FAILED, String.valueOf(failure.getMessage()));
+        } else if (state == State.STARTING) {
+            artifact = file;
+            handOverNanos = context.loop().getNanos();
+            context.affinityUpdater().run();
+            onStartProgress();
         }
     }
 
     @Override
-    public void setExclusiveSlots(BitSet slotIndexes) {
-        exclusiveSlots = slotIndexes;
-        owner.updateAffinities();
-    }
-
-    BitSet getExclusiveSlots() {
-        return exclusiveSlots;
-    }
-
-    void bindThreads(BitSet sharedSlots) {
-        Process child = process;
-        if (child != null && !stopped) {
-            Map<Integer, Integer> slotThreads = Map.copyOf(slotByThreadId);
-            BitSet homeSlots = ready || exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots;
-            owner.launcher.execute(() -> {
-                if (child.isAlive()) {
-                    owner.isolation.bindProcess(child.pid(), slotThreads, homeSlots);
-                }
-            });
-        }
-    }
-
-    @Override
-    public void execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
-        Slot slot = slots.get(slotIndex);
-        slot.completion = completion;
-        slot.inputBytes = input.readableBytes();
-        slot.sawTick = false;
-        slot.chargedNanos = 0;
-        slot.startNanos = owner.loop.getNanos();
-        Objects.requireNonNull(slot.connection).writeFrame(ModelProtocol.REQUEST, input);
-    }
-
-    @Override
-    public void probe(Runnable onReply) {
-        if (control != null && pendingProbes.size() < MAX_PENDING_PROBES) {
-            pendingProbes.add(onReply);
-            control.writeFrame(ModelProtocol.PROBE, Unpooled.EMPTY_BUFFER);
-        }
-    }
-
-    void onConnected(int slotIndex, int threadId, ModelConnection connection) {
-        if (slotIndex == ModelProtocol.CONTROL_INDEX) {
+    public void onConnected(ModelConnection connection, int threadIndex, int threadId) {
+        if (threadIndex == ModelProtocol.CONTROL_INDEX) {
             control = connection;
-            startUp.complete(null);
         } else {
-            slots.get(slotIndex).connection = connection;
-            slotByThreadId.put(threadId, slotIndex);
+            threads.add(
+                    new RequestThread(threadId, threadIndex % context.command().getSlotCount(), connection));
         }
-        sendLoad();
+        if (state == State.STARTING) {
+            onStartProgress();
+        } else if (state == State.READY) {
+            context.isolation().setRank(threadId, CpuRank.selectServingRank(model.getPriority()));
+            getRunner().onThreadAdded();
+        }
     }
 
-    void onDisconnected() {
-        if (!stopped) {
-            owner.loop.schedule(EXIT_STATUS_TIMEOUT_NANOS, () -> reportCrash("closed its connection"));
-        }
-    }
-
-    /** The receiver must retain {@code body} to use it after this call. */
-    void onFrame(int slotIndex, byte kind, ByteBuf body) throws IOException {
-        if (stopped) {
+    /** Begins the load once the process, its threads and the artifact are all there. */
+    private void onStartProgress() {
+        if (state != State.STARTING) {
             return;
         }
-        if (slotIndex != ModelProtocol.CONTROL_INDEX) {
-            completeRequest(slots.get(slotIndex), kind, body);
-        } else if (kind == ModelProtocol.PROBE) {
-            pendingProbes.remove().run();
-        } else if (kind == ModelProtocol.LOADED) {
-            onLoaded(body.readLong(), Signature.readFrom(new ByteBufInputStream(body)));
-        } else {
-            reportFailure(ReplicaFailure.Kind.LOAD_FAILED, body.toString(UTF_8));
+        if (child.isSpawned()
+                && control != null
+                && threads.size() == context.command().getSlotCount()) {
+            if (artifact == null) {
+                events.onStarted();
+            } else {
+                sendLoad(control, artifact);
+            }
         }
     }
 
-    private void completeRequest(Slot slot, byte kind, ByteBuf body) {
-        Completion<ByteBuf> completion = Objects.requireNonNull(slot.completion, "the slot has no request");
-        slot.completion = null;
-        watchdog.recordServiceTime(owner.loop.getNanos() - slot.startNanos);
+    private void sendLoad(ModelConnection connection, Path file) {
+        state = State.LOADING;
+        try {
+            long artifactBytes = Files.size(file);
+            if (!MemoryLimit.fitsArtifact(memoryBytes, artifactBytes)) {
+                reportExcessMemory();
+                return;
+            }
+            memoryLimit = new MemoryLimit(child.getPid(), memoryBytes, artifactBytes);
+        } catch (IOException e) {
+            reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot limit the model's memory: " + e.getMessage());
+            return;
+        }
+        ByteBuf request = Unpooled.buffer().writeLong(handOverNanos).writeLong(memoryBytes);
+        connection.writeFrame(
+                ModelProtocol.LOAD,
+                request.writeBytes(file.toAbsolutePath().toString().getBytes(UTF_8)));
+        events.onLoading();
+    }
+
+    @Override
+    public void onFrame(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) throws IOException {
+        if (state == State.STOPPED) {
+            return;
+        }
+        if (!connection.equals(control)) {
+            getRunner().onReply(connection, kind, cpuNanos, body);
+            return;
+        }
         switch (kind) {
-            case ModelProtocol.RESULT -> completion.complete(Completed.Status.OK, "", body.retain());
-            case ModelProtocol.INVALID_INPUT ->
-                completion.complete(Completed.Status.INVALID_INPUT, body.toString(UTF_8), null);
-            default -> completion.complete(Completed.Status.MODEL_FAILED, body.toString(UTF_8), null);
+            case ModelProtocol.PROBE -> getRunner().onProbeReply(body);
+            case ModelProtocol.LOADED -> onLoaded(connection, body);
+            case ModelProtocol.OUT_OF_MEMORY -> reportExcessMemory();
+            default -> reportFailure(ReplicaFailure.Kind.LOAD_FAILED, body.toString(UTF_8));
         }
     }
 
-    private void onLoaded(long warmUpNanos, Signature signature) {
-        ProcessSample sample =
-                ProcessSample.readSample(Objects.requireNonNull(process).pid());
-        reportFinding(sample == null ? null : watchdog.checkMemory(sample, 0));
-        if (!stopped) {
-            ready = true;
-            image.releaseImage();
-            updatePriority();
-            owner.updateAffinities();
-            watchdog.recordServiceTime(warmUpNanos);
-            events.onReady(
-                    ModelSignature.newBuilder()
-                            .setPlatform(signature.platform())
-                            .addAllInputs(convertEntries(signature.inputs()))
-                            .addAllOutputs(convertEntries(signature.outputs()))
-                            .build(),
-                    warmUpNanos);
+    private void onLoaded(ModelConnection connection, ByteBuf body) throws IOException {
+        long warmUpNanos = body.readLong();
+        boolean usesTimer = body.readBoolean();
+        Signature signature = Signature.readFrom(new ByteBufInputStream(body));
+        if (!Objects.requireNonNull(memoryLimit).finishLoad()) {
+            reportExcessMemory();
+            return;
         }
+        state = State.READY;
+        image.releaseImage();
+        runner = new RequestRunner(context, connection, threads, child.createThrottle(), memoryLimit, usesTimer);
+        runner.setDeadlineNanos(model.getDeadlineNanos());
+        child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
+        context.affinityUpdater().run();
+        events.onReady(
+                ModelSignature.newBuilder()
+                        .setPlatform(signature.platform())
+                        .addAllInputs(convertEntries(signature.inputs()))
+                        .addAllOutputs(convertEntries(signature.outputs()))
+                        .build(),
+                warmUpNanos);
     }
 
     private static List<TensorSpec> convertEntries(List<Signature.Entry> entries) {
@@ -354,64 +212,120 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf> {
                 .toList();
     }
 
-    /** Runs once per tick of the watchdog. */
-    void checkHealth() {
-        if (process == null || stopped) {
-            return;
-        }
-        boolean slow = false;
-        for (Slot slot : slots) {
-            slow |= slot.completion != null && slot.sawTick;
-        }
-        long tickNanos = watchdog.chargeTick(slow ? CpuSample.readSample(process.pid()) : null);
-        long inputBytes = 0;
-        for (Slot slot : slots) {
-            // The buffers of a request are freed just after its reply, so it counts for one more tick.
-            inputBytes += slot.inputBytes;
-            if (slot.completion != null) {
-                slot.chargedNanos += slot.sawTick ? tickNanos : 0;
-                slot.sawTick = true;
-                reportFinding(watchdog.checkRequest(slot.chargedNanos, model.getDeadlineNanos()));
-            } else {
-                slot.inputBytes = 0;
+    private RequestRunner getRunner() {
+        return Objects.requireNonNull(runner, "the model is not loaded");
+    }
+
+    @Override
+    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
+        return getRunner().execute(slotIndex, input, completion);
+    }
+
+    @Override
+    public void probe(Runnable onReply) {
+        getRunner().probe(onReply);
+    }
+
+    @Override
+    public void updateModel(ModelPolicy next) {
+        boolean changed = next.getPriority() != model.getPriority();
+        model = next;
+        if (state == State.READY) {
+            getRunner().setDeadlineNanos(model.getDeadlineNanos());
+            if (changed) {
+                child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
             }
-        }
-        ProcessSample sample = ProcessSample.readSample(process.pid());
-        reportFinding(sample == null ? null : watchdog.checkSample(sample, inputBytes));
-        if (!ready && artifact != null && ++loadTicks * ProcessWatchdog.TICK_NANOS > owner.loadTimeout.toNanos()) {
-            reportFailure(
-                    ReplicaFailure.Kind.HUNG,
-                    "the load has not finished within --load-timeout of " + owner.loadTimeout.toSeconds() + " s");
         }
     }
 
-    private void reportFinding(ProcessWatchdog.@Nullable Finding finding) {
-        if (finding != null) {
-            reportFailure(finding.kind(), finding.message());
+    @Override
+    public void setExclusiveSlots(BitSet slotIndexes) {
+        exclusiveSlots = slotIndexes;
+        context.affinityUpdater().run();
+    }
+
+    BitSet getExclusiveSlots() {
+        return exclusiveSlots;
+    }
+
+    /** Binds the threads that serve no slot: to its exclusive slots while the model loads, and else to the shared ones. */
+    void bindThreads(BitSet sharedSlots) {
+        if (state == State.READY) {
+            Set<Integer> slotThreadIds = threads.stream()
+                    .filter(thread -> thread.state != RequestThread.State.DETACHED)
+                    .map(thread -> thread.threadId)
+                    .collect(Collectors.toSet());
+            child.bindThreads(sharedSlots, slotThreadIds, this::rebindRequestThreads);
+        } else if (state != State.STOPPED) {
+            child.bindThreads(exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots, Set.of(), () -> {});
         }
+    }
+
+    /** An earlier binding of the whole process may have included a thread that was not known yet. */
+    private void rebindRequestThreads() {
+        threads.forEach(thread -> thread.boundSlots = new BitSet());
+        getRunner().applyStates();
+    }
+
+    @Override
+    public void stopProcess() {
+        if (state == State.CREATED) {
+            context.loop().execute(this::finishExit);
+        }
+        state = State.STOPPED;
+        child.killProcess();
+        if (runner != null) {
+            runner.close();
+        }
+    }
+
+    /** Lets the process exit by itself, which a training run needs in order to write its cache. */
+    void requestExit() {
+        state = State.STOPPED;
+        Objects.requireNonNull(control).close();
+    }
+
+    @Override
+    public void onDisconnected(ModelConnection connection) {
+        if (connection.equals(control) || threads.stream().anyMatch(thread -> thread.connection.equals(connection))) {
+            context.loop().schedule(EXIT_STATUS_TIMEOUT_NANOS, () -> reportCrash("closed its connection"));
+        }
+    }
+
+    /** Runs once per tick of the watchdog. */
+    void checkHealth() {
+        if (state == State.STOPPED || (runner != null && runner.isProcessSuspended())) {
+            stoppedTicks = 0;
+            return;
+        }
+        stoppedTicks = child.isStopped() ? stoppedTicks + 1 : 0;
+        String cause = runner == null ? null : runner.checkRequests();
+        if (stoppedTicks >= LIMITS.stoppedTicks()) {
+            cause = "the model process is stopped by a signal";
+        } else if (runner == null
+                && artifact != null
+                && ++loadTicks * LIMITS.tickNanos() > context.loadTimeout().toNanos()) {
+            cause = "the load has not finished within --load-timeout of "
+                    + context.loadTimeout().toSeconds() + " s";
+        }
+        if (cause != null) {
+            reportFailure(ReplicaFailure.Kind.HUNG, cause);
+        }
+    }
+
+    private void reportExcessMemory() {
+        reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, MemoryLimit.describeExcess("the load", memoryBytes));
     }
 
     private void reportCrash(String cause) {
         reportFailure(
-                ready ? ReplicaFailure.Kind.CRASHED : ReplicaFailure.Kind.LOAD_FAILED, "the model process " + cause);
+                state == State.READY ? ReplicaFailure.Kind.CRASHED : ReplicaFailure.Kind.LOAD_FAILED,
+                "the model process " + cause);
     }
 
     private void reportFailure(ReplicaFailure.Kind kind, String message) {
-        if (!stopped) {
+        if (state != State.STOPPED) {
             events.onFailed(kind, message);
         }
-    }
-
-    private static final class Slot {
-        @Nullable
-        ModelConnection connection;
-
-        @Nullable
-        Completion<ByteBuf> completion;
-
-        int inputBytes;
-        long startNanos;
-        boolean sawTick;
-        long chargedNanos;
     }
 }

@@ -30,16 +30,14 @@ import java.util.stream.Stream;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
-    final NodeLoop loop;
-    final ModelCommand command;
-    final CpuIsolation isolation;
-    final Duration loadTimeout;
+    private final NodeLoop loop;
+    private final ModelCommand command;
+    private final CpuIsolation isolation;
+    private final ProcessContext context;
 
     /** Starts processes and sets their priorities. Its thread never exits, because that would kill them. */
-    final ExecutorService launcher = Executors.newSingleThreadExecutor(
+    private final ExecutorService launcher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("launcher").daemon().factory());
-
-    final StartPermits startPermits = StartPermits.createForMachine("model");
 
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
     private final Channel listener;
@@ -52,7 +50,6 @@ public final class ModelProcesses implements AutoCloseable {
         this.loop = loop;
         this.command = command;
         this.isolation = isolation;
-        this.loadTimeout = loadTimeout;
         Path directory = command.getWorkingDirectory();
         try {
             deleteTree(directory);
@@ -60,6 +57,8 @@ public final class ModelProcesses implements AutoCloseable {
             Files.createDirectory(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             directoryDescriptor = Linux.openDirectory(directory);
+            context = new ProcessContext(
+                    loop, launcher, command, isolation, new ProcessLog(), loadTimeout, this::updateAffinities);
         } catch (IOException e) {
             throw new OperationFailedException("cannot create directory " + directory + ": " + e, e);
         }
@@ -67,7 +66,7 @@ public final class ModelProcesses implements AutoCloseable {
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
         watchdog = loop.scheduleRepeating(
-                ProcessWatchdog.TICK_NANOS,
+                ProcessLimits.DEFAULT.tickNanos(),
                 () -> List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::checkHealth));
     }
 
@@ -109,17 +108,15 @@ public final class ModelProcesses implements AutoCloseable {
 
     /** Returns a process that has not been started. */
     public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
-        ModelProcess process = new ModelProcess(this, nextLaunchId, model, events, image);
-        processesByLaunchId.put(nextLaunchId++, process);
+        long launchId = nextLaunchId++;
+        ModelProcess process = new ModelProcess(context, launchId, model, events, image);
+        processesByLaunchId.put(launchId, process);
+        process.getExit().thenRun(() -> processesByLaunchId.remove(launchId));
         return process;
     }
 
-    void removeProcess(long launchId) {
-        processesByLaunchId.remove(launchId);
-    }
-
     /** Moves every thread to the CPUs of its slots. Follows each change of the exclusive slots or of the threads. */
-    void updateAffinities() {
+    private void updateAffinities() {
         if (!isolation.bindsSlots()) {
             return;
         }
@@ -146,6 +143,7 @@ public final class ModelProcesses implements AutoCloseable {
     public void close() {
         watchdog.cancel();
         List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::stopProcess);
+        launcher.execute(context.log()::close);
         listener.close().addListener(closed -> Linux.closeDescriptor(directoryDescriptor));
     }
 }

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.transport.NodeLoop;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -98,12 +99,16 @@ public final class ModelTraining implements ReplicaHost.Events {
         List<Tensor> tensors = List.of(inputs.remove());
         ByteBuffer batch = ByteBuffer.allocate(TensorBatch.getEncodedSize(tensors));
         TensorBatch.encodeTensors(tensors, batch);
-        process.execute(0, Unpooled.wrappedBuffer(batch.array()), (status, errorMessage, output) -> {
-            if (output != null) {
-                output.release();
-            }
-            sendNextRequest();
-        });
+        ReplicaExecutor.Execution execution =
+                process.execute(0, Unpooled.wrappedBuffer(batch.array()), (status, errorMessage, output) -> {
+                    if (output != null) {
+                        output.release();
+                    }
+                    sendNextRequest();
+                });
+        execution.suspend();
+        process.probe(() -> {});
+        execution.resume(0);
     }
 
     @Override

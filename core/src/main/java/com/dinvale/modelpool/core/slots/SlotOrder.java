@@ -1,0 +1,97 @@
+package com.dinvale.modelpool.core.slots;
+
+import com.dinvale.modelpool.api.Scheduler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which replica gets a shared slot, and which running attempt gives one up. Replicas rank by their {@link
+ * SlotUsage.Claim}, then by priority, then by their recent slot time.
+ */
+final class SlotOrder<P> {
+    private static final int PRIORITY_COUNT = 3;
+
+    private final Scheduler scheduler;
+    private final SlotLimits limits;
+    private final List<Slot<P>> slots;
+
+    SlotOrder(Scheduler scheduler, SlotLimits limits, List<Slot<P>> slots) {
+        this.scheduler = scheduler;
+        this.limits = limits;
+        this.slots = slots;
+    }
+
+    /** Returns whether {@code first} gets an idle shared slot before {@code second}. */
+    boolean precedes(SlotReplica<P> first, SlotReplica<P> second) {
+        return precedesBy(first, second, 0);
+    }
+
+    private boolean precedesBy(SlotReplica<P> first, SlotReplica<P> second, long marginNanos) {
+        int rankDifference = getRank(first) - getRank(second);
+        return rankDifference < 0
+                || (rankDifference == 0 && first.usage.getOrderNanos() + marginNanos < second.usage.getOrderNanos());
+    }
+
+    /** Returns the rank of a replica's claim and priority; 0 is the highest. */
+    int getRank(SlotReplica<P> replica) {
+        return switch (replica.usage.getClaim()) {
+            case OVERDUE -> 0;
+            case WITHIN_RESERVE -> 1 + getPriorityRank(replica);
+            case BEYOND_RESERVE -> 1 + PRIORITY_COUNT + getPriorityRank(replica);
+        };
+    }
+
+    private static int getPriorityRank(SlotReplica<?> replica) {
+        return switch (replica.priority) {
+            case CRITICAL -> 0;
+            case BULK -> 2;
+            default -> 1;
+        };
+    }
+
+    /** Returns whether an attempt of {@code replica} could start on {@code slot}, which it may use, at once. */
+    boolean isAvailable(Slot<P> slot, SlotReplica<P> replica) {
+        Slot.Occupant<P> occupant = slot.occupant;
+        if (occupant == null) {
+            return true;
+        }
+        return occupant.replica() != replica
+                && (slot.owner == replica
+                        || (precedesBy(replica, occupant.replica(), limits.quantumNanos())
+                                && (getPriorityRank(replica) < getPriorityRank(occupant.replica())
+                                        || !isAboutToFinish(occupant))));
+    }
+
+    /** Preempting a short request would multiply its latency, and spare the other less than a quantum. */
+    private boolean isAboutToFinish(Slot.Occupant<P> occupant) {
+        return Math.max(occupant.replica().getServiceNanos(), occupant.attempt().getRunNanos(scheduler.getNanos()))
+                < limits.quantumNanos();
+    }
+
+    /** Returns the best available slot: one of the replica's own, an idle one, or that of the lowest-ranked attempt. */
+    @Nullable
+    Slot<P> findAvailableSlot(SlotReplica<P> replica, boolean includeShared) {
+        Slot<P> selected = null;
+        for (int index = 0; index < slots.size(); index++) {
+            Slot<P> slot = slots.get(index);
+            if (slot.isUsableBy(replica, includeShared)
+                    && isAvailable(slot, replica)
+                    && (selected == null || isPreferable(slot, selected))) {
+                selected = slot;
+            }
+        }
+        return selected;
+    }
+
+    private boolean isPreferable(Slot<P> slot, Slot<P> other) {
+        if (slot.owner != other.owner) {
+            return slot.owner != null;
+        }
+        if (slot.occupant == null || other.occupant == null) {
+            return other.occupant != null;
+        }
+        return slot.occupant.replica() == other.occupant.replica()
+                ? slot.occupant.attempt().arrivalNanos - other.occupant.attempt().arrivalNanos > 0
+                : precedes(other.occupant.replica(), slot.occupant.replica());
+    }
+}

@@ -1,0 +1,78 @@
+package com.dinvale.modelpool.core.slots;
+
+/** What one replica has had of the shared slots, against its guaranteed share. Times are in slot nanoseconds. */
+final class SlotUsage {
+    /** A replica's claim on the shared slots, the strongest first. */
+    enum Claim {
+        /** It is within its reserve, and has nevertheless waited for more than a quantum. */
+        OVERDUE,
+        WITHIN_RESERVE,
+        BEYOND_RESERVE
+    }
+
+    private final SlotLimits limits;
+
+    /** The guaranteed share, in slots. */
+    private double share;
+
+    /** Share that has not been used; negative if the replica has used more. */
+    private double creditNanos;
+
+    /** Share that the replica has not received while it had attempts waiting; negative if it is ahead. */
+    private double lagNanos;
+
+    /** Slot time. Only its differences among the replicas of one priority count. */
+    private long recentNanos;
+
+    SlotUsage(SlotLimits limits) {
+        this.limits = limits;
+    }
+
+    double getShare() {
+        return share;
+    }
+
+    void setShare(double next) {
+        share = next;
+        creditNanos = Math.min(creditNanos, share * limits.creditWindowNanos());
+    }
+
+    /** Accounts for {@code elapsedNanos} in which the replica held {@code slotCount} shared slots. */
+    void charge(long elapsedNanos, int slotCount, boolean waiting) {
+        double surplusNanos = (share - slotCount) * elapsedNanos;
+        // Slot time that nobody else claimed is forgiven. Otherwise a replica would lose its guarantee for as long as
+        // it
+        // had used idle slots. A replica that outranked others owes what it took until the next decision.
+        double maxDebtNanos = limits.quantumNanos() * Math.max(2 * share, creditNanos >= 0 ? slotCount : 0);
+        creditNanos = Math.clamp(
+                creditNanos + surplusNanos, Math.min(creditNanos, -maxDebtNanos), share * limits.creditWindowNanos());
+        if (waiting || slotCount > 0) {
+            double minLagNanos = Math.min(lagNanos, (double) -limits.quantumNanos() * slotCount);
+            lagNanos = Math.max(minLagNanos, lagNanos + (waiting ? surplusNanos : Math.min(0, surplusNanos)));
+        } else {
+            lagNanos = 0;
+        }
+        recentNanos += elapsedNanos * slotCount;
+    }
+
+    /** Returns the slot time that is too old to count; it must be forgotten for all replicas of the priority. */
+    long getExpiredNanos() {
+        return recentNanos - limits.usageWindowNanos();
+    }
+
+    void forgetSlotTime(long nanos) {
+        recentNanos = Math.max(0, recentNanos - nanos);
+    }
+
+    Claim getClaim() {
+        if (share == 0 || creditNanos < 0) {
+            return Claim.BEYOND_RESERVE;
+        }
+        return lagNanos > share * limits.quantumNanos() ? Claim.OVERDUE : Claim.WITHIN_RESERVE;
+    }
+
+    /** Orders replicas of the same claim and priority, the lowest first. */
+    double getOrderNanos() {
+        return getClaim() == Claim.OVERDUE ? -lagNanos / share : recentNanos;
+    }
+}

@@ -1,0 +1,118 @@
+package com.dinvale.modelpool.runtime;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one thread's current request, which the control thread changes. A control frame travels on another
+ * connection than its request, so it may arrive before the request has begun or after it has ended. Thread-safe.
+ */
+final class RequestControl {
+    private final Thread thread = Thread.currentThread();
+    private final int threadId;
+    private long sequence;
+    private volatile boolean cancelled;
+    private @Nullable Runnable cancelHandler;
+    private boolean begun;
+    private boolean suspended;
+    private boolean timed;
+    private long startCpuNanos;
+    private long timerNanos;
+    private long timerLimitNanos;
+    private long timerUpdateNanos;
+
+    /** Called on the thread that runs the requests, whose kernel id is {@code threadId}. */
+    RequestControl(int threadId) {
+        this.threadId = threadId;
+    }
+
+    /** Returns false if request {@code number} is over. */
+    private boolean selectRequest(long number) {
+        if (number > sequence) {
+            sequence = number;
+            cancelled = false;
+            begun = false;
+            suspended = false;
+        }
+        return number == sequence;
+    }
+
+    /** {@code usesTimer}: the request's cost is the time on its timer, and not its CPU time. */
+    synchronized void beginRequest(long number, boolean usesTimer) {
+        selectRequest(number);
+        begun = true;
+        timed = usesTimer;
+        timerNanos = 0;
+        timerLimitNanos = Long.MAX_VALUE;
+        timerUpdateNanos = System.nanoTime();
+        startCpuNanos = timed ? 0 : Linux.getThreadCpuNanos(threadId);
+    }
+
+    synchronized void cancelRequest(long number) {
+        if (selectRequest(number)) {
+            cancelled = true;
+            if (cancelHandler != null) {
+                cancelHandler.run();
+            }
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Stops or restarts the request's timer. */
+    synchronized void setSuspended(long number, boolean next) {
+        if (selectRequest(number)) {
+            updateTimer();
+            suspended = next;
+            if (!next) {
+                LockSupport.unpark(thread);
+            }
+        }
+    }
+
+    /** Returns the CPU time of request {@code number}, or the time on its timer; 0 unless it is the current one. */
+    synchronized long getCostNanos(long number) {
+        if (number != sequence || !begun) {
+            return 0;
+        }
+        return timed ? updateTimer() : Linux.getThreadCpuNanos(threadId) - startCpuNanos;
+    }
+
+    synchronized long getCostNanos() {
+        return getCostNanos(sequence);
+    }
+
+    private long updateTimer() {
+        long nowNanos = System.nanoTime();
+        timerNanos = Math.min(timerLimitNanos, timerNanos + (suspended ? 0 : nowNanos - timerUpdateNanos));
+        timerUpdateNanos = nowNanos;
+        return timerNanos;
+    }
+
+    /** {@code handler} runs on the control thread, and never after it has been replaced. */
+    synchronized void setCancelHandler(@Nullable Runnable handler) {
+        cancelHandler = handler;
+    }
+
+    void throwIfCancelled() {
+        if (cancelled) {
+            throw new CancellationException("the request was cancelled");
+        }
+    }
+
+    /** Blocks until the request's timer shows {@code endNanos}. */
+    void waitForTimer(long endNanos) {
+        synchronized (this) {
+            timerLimitNanos = Math.max(endNanos, updateTimer());
+        }
+        for (long nanos = getSleepNanos(); nanos > 0; nanos = getSleepNanos()) {
+            throwIfCancelled();
+            LockSupport.parkNanos(nanos);
+        }
+    }
+
+    private synchronized long getSleepNanos() {
+        long remainingNanos = timerLimitNanos - updateTimer();
+        return suspended && remainingNanos > 0 ? Long.MAX_VALUE : remainingNanos;
+    }
+}

@@ -1,0 +1,79 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.ByteSizes;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.runtime.Linux;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The hard limit on one process's private memory ({@code RLIMIT_DATA}). It needs no privilege, and an allocation
+ * beyond it fails, so the request that is too large fails and its process lives on.
+ */
+final class MemoryLimit {
+    private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
+    private static final int BULK_OOM_SCORE = 1000;
+
+    /** The kernel adds a process's share of the memory in thousandths, which for one model is at most 750. */
+    private static final int STANDARD_OOM_SCORE = 750;
+
+    /** Allowances grow in these steps, so that small requests cause no system call. */
+    private static final long INPUT_STEP_BYTES = 1 << 20;
+
+    private final long pid;
+    private final long memoryBytes;
+    private final long baseBytes;
+    private long inputBytes;
+
+    /** Limits a process that has not loaded yet. While it loads, it may hold one more copy of the artifact. */
+    MemoryLimit(long pid, long memoryBytes, long artifactBytes) throws IOException {
+        this.pid = pid;
+        this.memoryBytes = memoryBytes;
+        baseBytes = ProcessSample.readSample(pid).dataBytes();
+        Linux.setDataLimit(pid, getLimitBytes() + artifactBytes);
+    }
+
+    /** Returns whether a model can fit whose artifact is resident in full. */
+    static boolean fitsArtifact(long memoryBytes, long artifactBytes) {
+        return artifactBytes <= memoryBytes + LIMITS.runtimeHeadroomBytes();
+    }
+
+    static String describeExcess(String subject, long memoryBytes) {
+        return subject + " needs more than the model's memory of " + ByteSizes.formatSize(memoryBytes);
+    }
+
+    String describeExcess(String subject) {
+        return describeExcess(subject, memoryBytes);
+    }
+
+    /** Makes the kernel kill bulk models first if the machine runs out of memory, and critical ones last. May block. */
+    static void setOomScore(long pid, Priority priority) throws IOException {
+        int workerScore = Integer.parseInt(
+                Files.readString(Path.of("/proc/self/oom_score_adj")).strip());
+        int score = switch (priority) {
+            case CRITICAL -> workerScore;
+            case BULK -> BULK_OOM_SCORE;
+            default -> Math.max(workerScore, STANDARD_OOM_SCORE);
+        };
+        Files.writeString(Path.of("/proc/" + pid + "/oom_score_adj"), Integer.toString(score));
+    }
+
+    /** Removes the allowance for the load. Returns false if the loaded model exceeds its limit. */
+    boolean finishLoad() throws IOException {
+        Linux.setDataLimit(pid, getLimitBytes());
+        return ProcessSample.readSample(pid).dataBytes() <= getLimitBytes();
+    }
+
+    /** Makes room for requests with {@code totalBytes} of inputs. It stays, because the allocator keeps freed memory. */
+    void allowInputs(long totalBytes) {
+        if (totalBytes - inputBytes >= INPUT_STEP_BYTES) {
+            inputBytes = totalBytes;
+            Linux.setDataLimit(pid, getLimitBytes());
+        }
+    }
+
+    private long getLimitBytes() {
+        return baseBytes + memoryBytes + LIMITS.runtimeHeadroomBytes() + LIMITS.requestCopyCount() * inputBytes;
+    }
+}

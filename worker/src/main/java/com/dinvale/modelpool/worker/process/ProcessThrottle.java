@@ -1,0 +1,68 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.runtime.Linux;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Limits a model process to as many CPUs as its requests hold slots, without its cooperation and without privileges.
+ * While all of its requests are suspended, the process is stopped. While only some are, they share the CPUs of the
+ * others, because a signal cannot stop a single thread. journal/preemption.md compares this with priorities.
+ */
+final class ProcessThrottle {
+    private final Process process;
+    private final CpuIsolation isolation;
+    private boolean stopped;
+
+    ProcessThrottle(Process process, CpuIsolation isolation) {
+        this.process = process;
+        this.isolation = isolation;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Applies the states of {@code threads}. With {@code ignoreSuspensions}, the process enforces those itself. */
+    void applyStates(List<RequestThread> threads, boolean ignoreSuspensions) {
+        BitSet heldSlots = new BitSet();
+        boolean suspended = false;
+        for (int index = 0; index < threads.size(); index++) {
+            RequestThread thread = threads.get(index);
+            suspended |= thread.state == RequestThread.State.SUSPENDED && !ignoreSuspensions;
+            if (thread.state == RequestThread.State.RUNNING) {
+                heldSlots.set(thread.slotIndex);
+            }
+        }
+        boolean stop = suspended && heldSlots.isEmpty();
+        for (int index = 0; !stop && index < threads.size(); index++) {
+            RequestThread thread = threads.get(index);
+            if (thread.state != RequestThread.State.DETACHED) {
+                bindThread(thread, selectSlots(thread, suspended, heldSlots));
+            }
+        }
+        // The id of a process that has been reaped may belong to another.
+        if (stop != stopped && process.isAlive()) {
+            stopped = stop;
+            Linux.sendSignal(process.pid(), stop ? Linux.SIGSTOP : Linux.SIGCONT);
+        }
+    }
+
+    private BitSet selectSlots(RequestThread thread, boolean suspended, BitSet heldSlots) {
+        if (suspended && thread.state == RequestThread.State.SUSPENDED) {
+            return heldSlots;
+        }
+        BitSet slots = new BitSet();
+        if (isolation.bindsSlots() || (suspended && thread.state == RequestThread.State.RUNNING)) {
+            slots.set(thread.slotIndex);
+        }
+        return slots;
+    }
+
+    private void bindThread(RequestThread thread, BitSet slots) {
+        if (!slots.equals(thread.boundSlots) && process.isAlive()) {
+            thread.boundSlots = slots;
+            isolation.setAffinity(thread.threadId, slots);
+        }
+    }
+}

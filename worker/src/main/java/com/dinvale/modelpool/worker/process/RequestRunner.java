@@ -1,0 +1,320 @@
+package com.dinvale.modelpool.worker.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import com.dinvale.modelpool.core.slots.TimedExecution;
+import com.dinvale.modelpool.runtime.ModelProtocol;
+import com.dinvale.modelpool.worker.process.RequestThread.State;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs, suspends and cancels the requests of a loaded model process. A request that ignores its cancellation, such as
+ * one long ONNX operator, is detached from its slot, and a new thread takes over. Confined to the worker's loop.
+ */
+final class RequestRunner implements ReplicaExecutor<ByteBuf> {
+    private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
+    private static final int MAX_PENDING_PROBES = 256;
+
+    private final ProcessContext context;
+    private final ModelConnection control;
+    private final List<RequestThread> threads;
+    private final ProcessThrottle throttle;
+    private final MemoryLimit memoryLimit;
+    private final boolean usesTimer;
+    private final List<Request> requests = new ArrayList<>();
+    private final Queue<Probe> probes = new ArrayDeque<>(1);
+    private long deadlineNanos;
+    private int requestedThreadCount;
+    private int threadWaitTicks;
+
+    /**
+     * @param threads one for each slot; this runner adds to and removes from the list
+     * @param usesTimer the requests only wait, so the process stops their timers and is never stopped itself
+     */
+    RequestRunner(
+            ProcessContext context,
+            ModelConnection control,
+            List<RequestThread> threads,
+            ProcessThrottle throttle,
+            MemoryLimit memoryLimit,
+            boolean usesTimer) {
+        this.context = context;
+        this.control = control;
+        this.threads = threads;
+        this.throttle = throttle;
+        this.memoryLimit = memoryLimit;
+        this.usesTimer = usesTimer;
+    }
+
+    void setDeadlineNanos(long nanos) {
+        deadlineNanos = nanos;
+    }
+
+    boolean isProcessSuspended() {
+        return throttle.isStopped();
+    }
+
+    @Override
+    public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
+        long inputBytes = input.readableBytes();
+        for (int index = 0; index < requests.size(); index++) {
+            Request other = requests.get(index);
+            if (other.isRepeatedBy(input)) {
+                input.release();
+                return new TimedExecution(
+                        context.loop(),
+                        slotIndex,
+                        0,
+                        () -> completion.complete(
+                                Completed.Status.MODEL_FAILED,
+                                "a request with the same inputs has exceeded the deadline and is still running",
+                                null));
+            }
+            inputBytes += other.input.readableBytes();
+        }
+        memoryLimit.allowInputs(inputBytes);
+        Request request = new Request(findIdleThread(slotIndex), input, completion);
+        requests.add(request);
+        request.thread.requestNumber++;
+        request.setRunning(slotIndex);
+        request.thread.connection.writeFrame(ModelProtocol.REQUEST, input.retainedDuplicate());
+        return request;
+    }
+
+    /** Prefers the thread that last ran on the slot, which is bound to its CPU already. */
+    private RequestThread findIdleThread(int slotIndex) {
+        RequestThread selected = null;
+        for (int index = 0; index < threads.size(); index++) {
+            RequestThread thread = threads.get(index);
+            if (thread.state == State.IDLE && (selected == null || thread.slotIndex == slotIndex)) {
+                selected = thread;
+            }
+        }
+        return Objects.requireNonNull(selected, "the process has no idle thread");
+    }
+
+    /** The receiver must retain {@code body} to use it after this call. */
+    void onReply(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) {
+        Request request = findRequest(connection);
+        requests.remove(request);
+        request.input.release();
+        request.cpuNanos = cpuNanos;
+        if (request.thread.state == State.DETACHED) {
+            // Without privileges its priority cannot be raised again.
+            threads.remove(request.thread);
+            connection.close();
+            return;
+        }
+        request.thread.state = State.IDLE;
+        switch (kind) {
+            case ModelProtocol.RESULT -> request.completion.complete(Completed.Status.OK, "", body.retain());
+            case ModelProtocol.INVALID_INPUT ->
+                request.completion.complete(Completed.Status.INVALID_INPUT, body.toString(UTF_8), null);
+            case ModelProtocol.OUT_OF_MEMORY ->
+                request.completion.complete(
+                        Completed.Status.MODEL_FAILED, memoryLimit.describeExcess("the request"), null);
+            default -> request.completion.complete(Completed.Status.MODEL_FAILED, body.toString(UTF_8), null);
+        }
+        // After the completion, which often passes the slot to a suspended request of this process.
+        applyStates();
+    }
+
+    private Request findRequest(ModelConnection connection) {
+        for (int index = 0; index < requests.size(); index++) {
+            if (requests.get(index).thread.connection.equals(connection)) {
+                return requests.get(index);
+            }
+        }
+        throw new IllegalStateException("a thread without a request has sent a reply");
+    }
+
+    void applyStates() {
+        throttle.applyStates(threads, usesTimer);
+        if (throttle.isStopped() && !probes.isEmpty()) {
+            List.copyOf(probes).forEach(probe -> context.loop().execute(probe::reply));
+        }
+    }
+
+    @Override
+    public void probe(Runnable onReply) {
+        if (throttle.isStopped()) {
+            // The process was running when it was suspended.
+            context.loop().execute(onReply);
+        } else if (probes.size() < MAX_PENDING_PROBES) {
+            Probe probe = new Probe(
+                    onReply, requests.stream().filter(Request::isAttached).toList());
+            probes.add(probe);
+            ByteBuf body = Unpooled.buffer();
+            probe.subjects.forEach(request -> request.thread.writeRequestId(body));
+            control.writeFrame(ModelProtocol.PROBE, body);
+        }
+    }
+
+    void onProbeReply(ByteBuf body) {
+        Probe probe = probes.remove();
+        probe.subjects.forEach(request -> request.cpuNanos = Math.max(request.cpuNanos, body.readLong()));
+        probe.reply();
+    }
+
+    /** The process has started a thread that this runner asked for, and that is in its list of threads. */
+    void onThreadAdded() {
+        requestedThreadCount--;
+        threadWaitTicks = 0;
+        detachOverdueRequests();
+    }
+
+    /** A slot becomes free only once another thread can serve it. */
+    private void detachOverdueRequests() {
+        Queue<Request> overdue = new ArrayDeque<>(requests.stream()
+                .filter(request -> request.overdue && request.isAttached())
+                .toList());
+        long spareCount = threads.size() - countDetached() - context.command().getSlotCount();
+        for (; spareCount > 0 && !overdue.isEmpty(); spareCount--) {
+            overdue.remove().detach();
+        }
+        for (; requestedThreadCount < overdue.size(); requestedThreadCount++) {
+            control.writeFrame(ModelProtocol.ADD_THREAD, Unpooled.EMPTY_BUFFER);
+        }
+    }
+
+    private long countDetached() {
+        return requests.stream().filter(request -> !request.isAttached()).count();
+    }
+
+    /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
+    @Nullable
+    String checkRequests() {
+        if (requestedThreadCount > 0 && ++threadWaitTicks > LIMITS.newThreadTicks()) {
+            return "the model process ignores the cancellation of a request";
+        }
+        int detachedCount = 0;
+        for (Request request : requests) {
+            if (!request.isAttached()
+                    && (++detachedCount > LIMITS.maxDetachedCount() || --request.remainingTicks < 0)) {
+                return "the model process does not end " + countDetached() + " cancelled requests";
+            }
+        }
+        return null;
+    }
+
+    /** The process is being killed. No completion runs afterwards. */
+    void close() {
+        requests.forEach(request -> request.input.release());
+        requests.clear();
+        threads.clear();
+    }
+
+    private static final class Probe {
+        final List<Request> subjects;
+        private @Nullable Runnable onReply;
+
+        Probe(Runnable onReply, List<Request> subjects) {
+            this.onReply = onReply;
+            this.subjects = subjects;
+        }
+
+        void reply() {
+            Runnable pending = onReply;
+            onReply = null;
+            if (pending != null) {
+                pending.run();
+            }
+        }
+    }
+
+    private final class Request implements Execution {
+        final RequestThread thread;
+        final ByteBuf input;
+        final Completion<ByteBuf> completion;
+        final long startNanos = context.loop().getNanos();
+        long cpuNanos;
+        boolean overdue;
+        int remainingTicks;
+
+        Request(RequestThread thread, ByteBuf input, Completion<ByteBuf> completion) {
+            this.thread = thread;
+            this.input = input;
+            this.completion = completion;
+        }
+
+        boolean isAttached() {
+            return thread.state != State.DETACHED;
+        }
+
+        /** Retries of a request that cannot be stopped must not take one thread after another. */
+        boolean isRepeatedBy(ByteBuf other) {
+            return !isAttached() && context.loop().getNanos() - startNanos > deadlineNanos && input.equals(other);
+        }
+
+        void setRunning(int slotIndex) {
+            thread.state = State.RUNNING;
+            thread.slotIndex = slotIndex;
+            applyStates();
+        }
+
+        @Override
+        public void suspend() {
+            thread.state = State.SUSPENDED;
+            applyStates();
+            if (usesTimer) {
+                sendControlFrame(ModelProtocol.SUSPEND);
+            }
+        }
+
+        @Override
+        public void resume(int slotIndex) {
+            setRunning(slotIndex);
+            if (usesTimer) {
+                sendControlFrame(ModelProtocol.RESUME);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            sendControlFrame(ModelProtocol.CANCEL);
+            context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
+        }
+
+        private void checkCancelled() {
+            if (!requests.contains(this)) {
+                return;
+            }
+            if (thread.state == State.SUSPENDED) {
+                context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
+            } else {
+                overdue = true;
+                detachOverdueRequests();
+            }
+        }
+
+        void detach() {
+            thread.state = State.DETACHED;
+            remainingTicks = ThreadLocalRandom.current().nextInt(LIMITS.detachedTicks(), 2 * LIMITS.detachedTicks());
+            context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
+            context.isolation().setAffinity(thread.threadId, new BitSet());
+            context.affinityUpdater().run();
+            completion.complete(Completed.Status.MODEL_FAILED, "the request was cancelled", null);
+            applyStates();
+        }
+
+        private void sendControlFrame(byte kind) {
+            control.writeFrame(kind, thread.writeRequestId(Unpooled.buffer(ModelProtocol.REQUEST_ID_BYTES)));
+        }
+
+        @Override
+        public long getCpuNanos() {
+            return cpuNanos;
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package com.dinvale.modelpool.worker.process;
+
+import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
+
+/** A thread of a model process that runs requests, and the connection from which it reads them. */
+final class RequestThread {
+    /** {@code IDLE <-> RUNNING <-> SUSPENDED}; a request that ignores its cancellation leaves the thread detached. */
+    enum State {
+        IDLE,
+        RUNNING,
+        SUSPENDED,
+        /** It has no slot and the lowest priority, and exits when its request ends. */
+        DETACHED
+    }
+
+    final int threadId;
+    final ModelConnection connection;
+    State state = State.IDLE;
+
+    /** The slot of its current or last request. */
+    int slotIndex;
+
+    /** Counts its requests, as the thread itself does. */
+    long requestNumber;
+
+    /** The slots to whose CPUs it is bound; empty if it may use every CPU. */
+    BitSet boundSlots = new BitSet();
+
+    RequestThread(int threadId, int slotIndex, ModelConnection connection) {
+        this.threadId = threadId;
+        this.slotIndex = slotIndex;
+        this.connection = connection;
+    }
+
+    /** Writes what names its current request in a control frame. */
+    ByteBuf writeRequestId(ByteBuf target) {
+        return target.writeInt(threadId).writeLong(requestNumber);
+    }
+}

@@ -1,0 +1,230 @@
+package com.dinvale.modelpool.worker;
+
+import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Progress;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Preemption, cancellation and memory limits with real model processes. */
+class ContainmentTest {
+    private static final Tensor INPUT = Tensor.createBytes("input", new byte[] {1});
+
+    @TempDir
+    Path directory;
+
+    private WorkerFixture worker;
+
+    @BeforeEach
+    void startWorker() {
+        worker = new WorkerFixture(directory, 2);
+    }
+
+    @AfterEach
+    void stopWorker() {
+        assertThat(worker.failures).isEmpty();
+        worker.close();
+    }
+
+    /** Returns the new process. */
+    private ProcessHandle loadModel(String name, Priority priority, String compute, int computeMillis)
+            throws IOException {
+        List<ProcessHandle> earlier = worker.listProcesses();
+        String header = "{\"compute_ms\": %d, \"compute\": \"%s\"}".formatted(computeMillis, compute);
+        worker.loadModel(worker.createModel(name, header).setPriority(priority));
+        return worker.listProcesses().stream()
+                .filter(process -> !earlier.contains(process))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void loadSquareModel(long memoryBytes) throws IOException {
+        worker.loadModel(WorkerFixture.createModel("square", OnnxModels.writeSquare(directory.resolve("square")))
+                .setRuntime("onnx")
+                .setMemoryBytes(memoryBytes)
+                .setDeadlineNanos(1));
+    }
+
+    private static Tensor createShape(long size) {
+        ByteBuffer data = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+        return new Tensor(
+                "shape",
+                DataType.INT64,
+                new long[] {2},
+                data.putLong(size).putLong(size).flip());
+    }
+
+    /** Returns an empty value if the thread has exited. */
+    private static String readStatusField(Path procDirectory, String name) {
+        try (Stream<String> lines = Files.lines(procDirectory.resolve("status"))) {
+            return lines.filter(line -> line.startsWith(name + ":"))
+                    .findFirst()
+                    .orElseThrow()
+                    .split("\\s+", -1)[1];
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
+    private static List<String> listRequestThreadCpus(ProcessHandle process) {
+        return Stream.of(new File("/proc/" + process.pid() + "/task").listFiles())
+                .map(File::toPath)
+                .filter(thread -> readStatusField(thread, "Name").startsWith("slot-"))
+                .map(thread -> readStatusField(thread, "Cpus_allowed_list"))
+                .toList();
+    }
+
+    private Progress probeAttempt(String name, long attemptId) {
+        return worker.sendProbe(name, attemptId)
+                .join()
+                .message()
+                .getProbeReply()
+                .getProgress();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"burn", "wait"})
+    void preemptedRequestsMakeNoProgressAndThenFinish(String compute) throws IOException {
+        loadModel("bulk", Priority.BULK, compute, 600);
+        loadModel("standard", Priority.STANDARD, "wait", 900);
+
+        List<CompletableFuture<Reply>> replies = Stream.of("bulk", "bulk", "standard", "standard")
+                .map(name -> worker.sendRequest(name, INPUT))
+                .toList();
+
+        assertThat(worker.sendProbe("bulk").join().message().getProbeReply().getHealthy())
+                .isTrue();
+        assertThat(replies.subList(0, 2)).allSatisfy(reply -> {
+            Completed completed = reply.join().message().getCompleted();
+            assertThat(reply.join().outputs()).hasSize(1);
+            assertThat(completed.getPreemptedNanos()).isGreaterThanOrEqualTo(800_000_000);
+            assertThat(completed.getCpuNanos()).isGreaterThanOrEqualTo(600_000_000);
+            assertThat(completed.getServiceNanos()).isGreaterThan(300_000_000);
+        });
+    }
+
+    @Test
+    void partlyPreemptedProcessGetsOneCpuForEachSlotThatItHolds() throws IOException {
+        ProcessHandle bulk = loadModel("bulk", Priority.BULK, "burn", 1000);
+        loadModel("standard", Priority.STANDARD, "wait", 1000);
+        List<String> before = listRequestThreadCpus(bulk);
+
+        List<CompletableFuture<Reply>> replies = Stream.of("bulk", "bulk", "standard")
+                .map(name -> worker.sendRequest(name, INPUT))
+                .toList();
+        assertThat(worker.countBusySlots()).isEqualTo(2);
+
+        assertThat(listRequestThreadCpus(bulk).stream().distinct())
+                .singleElement()
+                .asString()
+                .matches("\\d+");
+        assertThat(replies).allMatch(reply -> reply.join().outputs().size() == 1);
+        assertThat(listRequestThreadCpus(bulk)).containsAnyElementsOf(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"burn", "wait"})
+    void probeReportsProgressAndCancellationEndsTheRequestOnItsOwnThread(String compute) throws IOException {
+        ProcessHandle process = loadModel("model", Priority.STANDARD, compute, 1500);
+        CompletableFuture<Reply> reply = worker.sendRequest("model", INPUT);
+        long attemptId = worker.getLastMessageId();
+        waitUntil("progress", () -> probeAttempt("model", attemptId).getCpuNanos() > 20_000_000);
+        Progress progress = probeAttempt("model", attemptId);
+        assertThat(progress.getCpuNanos()).isLessThanOrEqualTo(progress.getRunNanos());
+
+        worker.sendCancel(attemptId);
+
+        assertThat(reply.join().message().getRefused().getCause()).isEqualTo(Refused.Cause.CANCELLED);
+        waitUntil("a free slot", () -> worker.countBusySlots() == 0);
+        Duration cpuTime = process.info().totalCpuDuration().orElseThrow();
+        assertThat(worker.sendRequest("model", INPUT).join().outputs()).hasSize(1);
+        assertThat(process.info().totalCpuDuration().orElseThrow().minus(cpuTime))
+                .isLessThan(Duration.ofMillis(2200));
+    }
+
+    @Test
+    void operatorThatCannotBeStoppedLosesItsSlotAndItsRetriesFailAtOnce() throws IOException {
+        loadSquareModel(1 << 30);
+        ProcessHandle process = worker.listProcesses().getFirst();
+        // The multiplication takes 10 s or more.
+        Tensor poison = createShape(10_000);
+
+        // A deadline that falls before the multiplication stops the request, so the timeout grows.
+        Duration timeout = Duration.ofMillis(500);
+        while (listRequestThreadCpus(process).size() == 2) {
+            Reply reply = worker.sendRequest("square", timeout, poison).join();
+            assertThat(reply.message().getRefused().getCause()).isEqualTo(Refused.Cause.EXPIRED);
+            waitUntil("a free slot", () -> worker.countBusySlots() == 0);
+            timeout = timeout.multipliedBy(2);
+        }
+
+        for (int count = 0; count < 10; count++) {
+            assertThat(worker.sendRequest("square", poison)
+                            .join()
+                            .message()
+                            .getCompleted()
+                            .getErrorMessage())
+                    .contains("same inputs");
+        }
+        assertThat(Stream.generate(() -> worker.sendRequest("square", createShape(100)))
+                        .limit(4)
+                        .toList())
+                .allMatch(reply -> reply.join().outputs().size() == 1);
+        assertThat(worker.listProcesses()).containsExactly(process);
+    }
+
+    @Test
+    void requestBeyondTheMemoryLimitFailsAndItsProcessLivesOn() throws IOException {
+        loadSquareModel(16 << 20);
+        ProcessHandle process = worker.listProcesses().getFirst();
+
+        Completed completed =
+                worker.sendRequest("square", createShape(6000)).join().message().getCompleted();
+
+        assertThat(completed.getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(completed.getErrorMessage()).isEqualTo("the request needs more than the model's memory of 16MiB");
+        assertThat(Long.parseLong(readStatusField(Path.of("/proc/" + process.pid()), "VmHWM")))
+                .isLessThan(200 << 10);
+        assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
+                .hasSize(1);
+    }
+
+    @Test
+    void kernelKillsBulkModelsFirstAndCriticalOnesLast() throws IOException {
+        List<ProcessHandle> processes = List.of(
+                loadModel("critical", Priority.CRITICAL, "wait", 1),
+                loadModel("standard", Priority.STANDARD, "wait", 1),
+                loadModel("bulk", Priority.BULK, "wait", 1));
+
+        int workerScore = readOomScore(ProcessHandle.current());
+        assertThat(readOomScore(processes.get(0))).isEqualTo(workerScore);
+        assertThat(readOomScore(processes.get(1))).isEqualTo(Math.max(workerScore, 750));
+        assertThat(readOomScore(processes.get(2))).isEqualTo(1000);
+    }
+
+    private static int readOomScore(ProcessHandle process) throws IOException {
+        return Integer.parseInt(Files.readString(Path.of("/proc/" + process.pid() + "/oom_score_adj"))
+                .strip());
+    }
+}

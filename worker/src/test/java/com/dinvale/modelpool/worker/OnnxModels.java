@@ -1,0 +1,42 @@
+package com.dinvale.modelpool.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnknownFieldSet.Field;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Writes ONNX models by the field numbers of onnx.proto. */
+final class OnnxModels {
+    private static final int FLOAT = 1;
+    private static final int INT64 = 7;
+
+    private OnnxModels() {}
+
+    /** The model squares a matrix of zeros whose INT64 {@code shape} is its input: one operator, of any time and size. */
+    static Path writeSquare(Path file) throws IOException {
+        ByteString graph = encode(
+                1, encode(1, "shape", 2, "matrix", 4, "ConstantOfShape"),
+                1, encode(1, "matrix", 1, "matrix", 2, "square", 4, "MatMul"),
+                1, encode(1, "square", 2, "sum", 4, "ReduceSum"),
+                2, "square",
+                11, encode(1, "shape", 2, encode(1, encode(1, INT64, 2, encode(1, encode(1, 2))))),
+                12, encode(1, "sum", 2, encode(1, encode(1, FLOAT))));
+        return Files.write(file, encode(1, 9, 7, graph, 8, encode(2, 17)).toByteArray());
+    }
+
+    /** Encodes pairs of a field number and its value. */
+    private static ByteString encode(Object... fields) {
+        UnknownFieldSet.Builder message = UnknownFieldSet.newBuilder();
+        for (int index = 0; index < fields.length; index += 2) {
+            Field.Builder field = switch (fields[index + 1]) {
+                case Integer number -> Field.newBuilder().addVarint(number);
+                case String text -> Field.newBuilder().addLengthDelimited(ByteString.copyFromUtf8(text));
+                default -> Field.newBuilder().addLengthDelimited((ByteString) fields[index + 1]);
+            };
+            message.mergeField((Integer) fields[index], field.build());
+        }
+        return message.build().toByteString();
+    }
+}
