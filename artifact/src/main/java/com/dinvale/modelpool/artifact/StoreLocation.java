@@ -40,8 +40,13 @@ public record StoreLocation(
         try {
             URI url = new URI(text.strip().replaceAll("/+$", ""));
             String scheme = Objects.requireNonNullElse(url.getScheme(), "").toLowerCase(Locale.ROOT);
-            boolean valid = scheme.equals("s3") ? s3Allowed : scheme.matches("https?") && "".equals(url.getPath());
-            if (!valid || url.getHost() == null || url.getUserInfo() != null || url.getQuery() != null) {
+            // A bucket name such as models.2027 is no valid host name, so URI keeps it only as the authority.
+            boolean valid = scheme.equals("s3")
+                    ? s3Allowed
+                            && Objects.requireNonNullElse(url.getAuthority(), "")
+                                    .matches("[A-Za-z0-9._-]+")
+                    : scheme.matches("https?") && "".equals(url.getPath()) && url.getHost() != null;
+            if (!valid || url.getUserInfo() != null || url.getQuery() != null || url.getFragment() != null) {
                 throw new InvalidInputException(message);
             }
             return new URI(scheme, url.getAuthority(), url.getPath(), null, null);

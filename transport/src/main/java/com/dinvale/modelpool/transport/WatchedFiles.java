@@ -60,7 +60,8 @@ public final class WatchedFiles<T> {
     /** Blocks on the file system. */
     public synchronized void reloadChangedFiles() {
         List<Long> current = readTimestamps();
-        if (!current.equals(timestamps)) {
+        // Files that are all gone are being replaced, or their user has ended.
+        if (!current.equals(timestamps) && current.stream().anyMatch(timestamp -> timestamp != 0)) {
             timestamps = current;
             try {
                 value = reader.get();

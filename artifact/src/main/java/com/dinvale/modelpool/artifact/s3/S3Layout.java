@@ -12,7 +12,7 @@ record S3Layout(String bucket, String keyPrefix) {
     static final String DELETING = ".deleting-";
 
     S3Layout(StoreLocation location) {
-        this(location.url().getHost(), (location.url().getPath() + "/v1/sha256/").substring(1));
+        this(location.url().getAuthority(), (location.url().getPath() + "/v1/sha256/").substring(1));
     }
 
     String getKey(String digest, String suffix) {

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.*;
+import com.dinvale.modelpool.artifact.StoreErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -11,14 +12,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.*;
+import java.util.Objects;
 import java.util.function.Supplier;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -32,6 +37,16 @@ public final class S3Store implements ArtifactStore {
     private static final Duration DELETION_EXPIRY = Duration.ofMinutes(15);
 
     private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(1);
+
+    /** A request outlasts about 15 s of throttling, and fails about 2 s after the server has become unreachable. */
+    private static final RetryStrategy RETRIES = AwsRetryStrategy.standardRetryStrategy().toBuilder()
+            .maxAttempts(10)
+            .circuitBreakerEnabled(false)
+            .backoffStrategy(BackoffStrategy.exponentialDelay(Duration.ofMillis(50), Duration.ofMillis(500)))
+            .throttlingBackoffStrategy(BackoffStrategy.exponentialDelay(Duration.ofMillis(250), Duration.ofSeconds(5)))
+            .retryOnException(failure -> failure instanceof AwsServiceException reply
+                    && StoreErrors.isTransient(reply.statusCode(), findErrorCode(reply)))
+            .build();
 
     private final StoreLocation location;
     private final S3Layout layout;
@@ -54,6 +69,7 @@ public final class S3Store implements ArtifactStore {
                 .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(configuration -> configuration.retryStrategy(RETRIES))
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 .build();
         uploader = new S3Uploader(client, layout.bucket());
@@ -71,7 +87,7 @@ public final class S3Store implements ArtifactStore {
         callServer(() -> {
             retainArtifact(digest);
             // The manifest goes first and is deleted last, so an interrupted operation leaves at most small objects.
-            putObject(
+            uploader.putObject(
                     layout.getKey(digest, S3Layout.MANIFEST), source.manifest().copyEncoded());
             uploader.uploadFile(source, layout.getKey(digest, ""));
             return digest;
@@ -89,7 +105,7 @@ public final class S3Store implements ArtifactStore {
     }
 
     private Map<String, ListedObject> retainArtifact(String digest) {
-        putObject(layout.getKey(digest, S3Layout.RETAINED), new byte[0]);
+        uploader.putObject(layout.getKey(digest, S3Layout.RETAINED), new byte[0]);
         Map<String, ListedObject> objects = listSuffixes(digest);
         objects.forEach((suffix, object) -> {
             if (suffix.startsWith(S3Layout.DELETING) && object.age().compareTo(DELETION_EXPIRY) < 0) {
@@ -154,7 +170,7 @@ public final class S3Store implements ArtifactStore {
         String marker = layout.getKey(digest, S3Layout.DELETING + UUID.randomUUID());
         long startNanos = System.nanoTime();
         return callServer(() -> {
-            putObject(marker, new byte[0]);
+            uploader.putObject(marker, new byte[0]);
             Map<String, ListedObject> objects = listSuffixes(digest);
             boolean deletable = isStored(objects) && computeIdleSeconds(objects) >= minimumIdleTime.toSeconds();
             for (String suffix : deletable ? List.of("", S3Layout.MANIFEST, S3Layout.RETAINED) : List.<String>of()) {
@@ -189,10 +205,6 @@ public final class S3Store implements ArtifactStore {
                 client.getObject(request -> request.bucket(layout.bucket()).key(key)));
     }
 
-    private void putObject(String key, byte[] content) {
-        client.putObject(request -> request.bucket(layout.bucket()).key(key), RequestBody.fromBytes(content));
-    }
-
     private void deleteObject(String key) {
         client.deleteObject(request -> request.bucket(layout.bucket()).key(key));
     }
@@ -201,9 +213,18 @@ public final class S3Store implements ArtifactStore {
         try {
             return operation.get();
         } catch (SdkException e) {
+            String code = findErrorCode(e);
             throw new OperationFailedException(
-                    "a request to the store at " + location.url() + " failed: " + e.getMessage(), e);
+                    "a request to the store at " + location.url() + " failed: " + (code.isEmpty() ? "" : code + ": ")
+                            + e.getMessage(),
+                    e);
         }
+    }
+
+    private static String findErrorCode(SdkException failure) {
+        return failure instanceof AwsServiceException reply && reply.awsErrorDetails() != null
+                ? Objects.requireNonNullElse(reply.awsErrorDetails().errorCode(), "")
+                : "";
     }
 
     @Override

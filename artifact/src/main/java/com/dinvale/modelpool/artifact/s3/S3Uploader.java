@@ -16,6 +16,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Uploads files in parts. Each part is checked against the manifest, so a file that changes cannot replace a good copy. */
 final class S3Uploader {
@@ -33,17 +34,25 @@ final class S3Uploader {
         this.bucket = bucket;
     }
 
+    /** Returns the entity tag. {@code Content-MD5} is the one checksum that every S3 server verifies. */
+    String putObject(String key, byte[] content) {
+        return client.putObject(
+                        request -> request.bucket(bucket).key(key).contentMD5(Md5Utils.md5AsBase64(content)),
+                        createBody(content))
+                .eTag();
+    }
+
+    private static RequestBody createBody(byte[] content) {
+        return RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    }
+
     void uploadFile(UploadSource source, String key) {
         int chunkCount = source.manifest().getChunkCount();
         int partChunks =
                 Math.max(MIN_PART_BYTES / source.manifest().getChunkBytes(), Math.ceilDiv(chunkCount, MAX_PART_COUNT));
         if (chunkCount <= partChunks) {
-            sendPart(
-                    source,
-                    0,
-                    chunkCount,
-                    body -> client.putObject(request -> request.bucket(bucket).key(key), body)
-                            .eTag());
+            sendPart(source, 0, chunkCount, part -> putObject(key, part));
             return;
         }
         String uploadId = client.createMultipartUpload(
@@ -60,12 +69,13 @@ final class S3Uploader {
                                             source,
                                             (number - 1) * partChunks,
                                             Math.min(chunkCount, number * partChunks),
-                                            body -> client.uploadPart(
+                                            part -> client.uploadPart(
                                                             request -> request.bucket(bucket)
                                                                     .key(key)
                                                                     .uploadId(uploadId)
-                                                                    .partNumber(number),
-                                                            body)
+                                                                    .partNumber(number)
+                                                                    .contentMD5(Md5Utils.md5AsBase64(part)),
+                                                            createBody(part))
                                                     .eTag()))
                                     .build()))
                     .toList();
@@ -83,7 +93,7 @@ final class S3Uploader {
     }
 
     /** Passes chunks {@code firstIndex} to {@code endIndex} (exclusive) to {@code sender}, and returns its entity tag. */
-    private String sendPart(UploadSource source, int firstIndex, int endIndex, Function<RequestBody, String> sender) {
+    private String sendPart(UploadSource source, int firstIndex, int endIndex, Function<byte[], String> sender) {
         ChunkManifest manifest = source.manifest();
         long offset = manifest.getChunkOffset(firstIndex);
         partBuffers.acquireUninterruptibly();
@@ -101,8 +111,7 @@ final class S3Uploader {
                     throw new IOException("it changed during the upload");
                 }
             }
-            return sender.apply(RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(part), part.length, "application/octet-stream"));
+            return sender.apply(part);
         } catch (IOException e) {
             throw new OperationFailedException("cannot read " + source.file() + ": " + e, e);
         } finally {

@@ -1,17 +1,21 @@
 package com.dinvale.modelpool.artifact.transfer;
 
 import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.StoreErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.*;
 import io.netty.handler.codec.http.*;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection to the store, with one range request at a time. */
 final class StoreSource extends ChunkSource {
     private static final int MIN_REQUEST_CHUNKS = 2;
+    private static final int MAX_ERROR_BYTES = 4096;
 
     private final StoreEndpoint endpoint;
     private final URI contentUrl;
@@ -95,6 +99,10 @@ final class StoreSource extends ChunkSource {
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {
+        private final StringBuilder errorBody = new StringBuilder();
+        /** Set once a response is an error, whose body may say more. */
+        private @Nullable HttpResponseStatus errorStatus;
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
             silentTicks = 0;
@@ -105,6 +113,11 @@ final class StoreSource extends ChunkSource {
                         false);
             } else if (part instanceof HttpResponse response) {
                 checkResponse(response);
+            } else if (part instanceof HttpContent content && errorStatus != null) {
+                errorBody.append(content.content().toString(StandardCharsets.UTF_8));
+                if (part instanceof LastHttpContent || errorBody.length() >= MAX_ERROR_BYTES) {
+                    reportError(errorStatus);
+                }
             } else if (part instanceof HttpContent content && !isClosed()) {
                 readContent(context, content.content());
                 if (part instanceof LastHttpContent && !isClosed()) {
@@ -118,7 +131,7 @@ final class StoreSource extends ChunkSource {
             long expectedBytes =
                     manifest == null ? 0 : manifest.getChunkOffset(endIndex) - manifest.getChunkOffset(nextIndex);
             if (status != 200 && status != 206) {
-                reportFailure("HTTP status " + response.status(), status < 500 && status != 408 && status != 429);
+                errorStatus = response.status();
             } else if (manifest == null) {
                 buffer = Unpooled.buffer(0, ChunkManifest.MAX_ENCODED_BYTES);
             } else if (HttpUtil.getContentLength(response, expectedBytes) != expectedBytes) {
@@ -127,6 +140,13 @@ final class StoreSource extends ChunkSource {
                                 + HttpUtil.getContentLength(response),
                         true);
             }
+        }
+
+        private void reportError(HttpResponseStatus status) {
+            String code = StoreErrors.findElement(errorBody.toString(), "Code");
+            String details =
+                    code.isEmpty() ? "" : ": " + code + ": " + StoreErrors.findElement(errorBody.toString(), "Message");
+            reportFailure("HTTP status " + status + details, !StoreErrors.isTransient(status.code(), code));
         }
 
         private void readContent(ChannelHandlerContext context, ByteBuf content) {
