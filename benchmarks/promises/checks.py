@@ -156,17 +156,20 @@ def find_quota_excess(history: History, model: str) -> tuple[float, float]:
 
 
 def check_quotas(history: History) -> Verdict:
-    """P3 and the quota bound."""
+    """P3: the quota bound."""
     excesses = {name: find_quota_excess(history, name) for name in MODELS if name != "critical"}
     violations = [
         f"{name}: {excess:.2f} too many from {at:.1f}" for name, (excess, at) in excesses.items() if excess > 0
     ]
+    return f"closest to the bound {-max(excess for excess, _ in excesses.values()):.2f} requests", violations
+
+
+def check_refusals(history: History) -> Verdict:
+    """P3: requests over the quota are refused at once."""
     refusals = [r for r in select_requests(history, "surge", "bulk") if r.reason == "QUOTA_EXCEEDED"]
     p99 = compute_percentile((request.received - request.sent for request in refusals), 0.99)
-    if p99 > CLIENT_DELAY_SECONDS:
-        violations.append(f"p99 of refusals is {p99:.3f} s")
-    margin = -max(excess for excess, _ in excesses.values())
-    return f"closest to the bound {margin:.2f} requests; {len(refusals)} refusals, p99 {p99 * 1000:.0f} ms", violations
+    summary = f"{len(refusals)} refusals, p99 {p99 * 1000:.0f} ms"
+    return summary, [summary] if p99 > CLIENT_DELAY_SECONDS else []
 
 
 def check_durability(history: History) -> Verdict:
@@ -241,6 +244,14 @@ def check_availability(history: History) -> Verdict:
         if not requests or reasons.get("RESULT", 0) < 0.99 * len(requests) or "POLICY_STALE" in reasons:
             violations.append(summaries[-1])
     return "; ".join(summaries), violations
+
+
+def check_outage(history: History) -> Verdict:
+    """P7 on a machine of any speed: without controllers and the store, gateways keep their lease and give results."""
+    requests = select_requests(history, "outage", "critical")
+    reasons = count_reasons(requests)
+    results = count_reasons(requests[-len(requests) // 10 :])
+    return str(reasons), [str(reasons)] if "POLICY_STALE" in reasons or "RESULT" not in results else []
 
 
 def check_readiness(history: History) -> Verdict:
@@ -364,16 +375,21 @@ def check_scenario(history: History) -> Verdict:
 
 
 Check = Callable[[History], Verdict]
-# These apply to any sequence of faults. The others need the phases of Scenario.run_phases.
-GENERAL_CHECKS: dict[str, Check] = {
+# These have no limit below a second, so they also hold on a machine with too few CPUs.
+SAFETY_CHECKS: dict[str, Check] = {
     "scenario": check_scenario,
     "P1 replies": check_replies,
-    "P1 deadlines": check_deadlines,
     "P3 quotas": check_quotas,
     "P4 durability": check_durability,
     "P4 propagation": check_propagation,
     "P5 revocations": check_revocations,
     "P6 reserves": check_reserves,
+}
+SHORT_CHECKS = SAFETY_CHECKS | {"P7 outage": check_outage}
+# These apply to any sequence of faults. The others need the phases of Scenario.run_phases.
+GENERAL_CHECKS = SAFETY_CHECKS | {
+    "P1 deadlines": check_deadlines,
+    "P3 refusals": check_refusals,
     "failover": check_failover,
 }
 ALL_CHECKS = GENERAL_CHECKS | {

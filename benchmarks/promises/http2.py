@@ -11,6 +11,7 @@ from history import Request
 
 # Below both the initial flow-control window of 64 KiB and the usual limit of 100 concurrent streams.
 MAX_STREAM_COUNT = 90
+FRAME_HEADER_BYTES, GOAWAY_FRAME = 9, 7
 
 
 class Http2Connection:
@@ -19,10 +20,12 @@ class Http2Connection:
         self.state = h2.connection.H2Connection(h2.config.H2Configuration(header_encoding="utf-8"))
         self.state.initiate_connection()
         self.streams: dict[int, tuple[Request, asyncio.Future[None]]] = {}
+        self.is_draining = False
         self.read_task = asyncio.create_task(self.read_frames(reader))
 
     def has_capacity(self) -> bool:
-        return len(self.streams) < MAX_STREAM_COUNT and self.state.outbound_flow_control_window > 1024
+        has_window = self.state.outbound_flow_control_window > 1024
+        return not self.is_draining and has_window and len(self.streams) < MAX_STREAM_COUNT
 
     async def exchange_request(self, request: Request, address: str) -> None:
         stream_id = self.state.get_next_available_stream_id()
@@ -53,18 +56,26 @@ class Http2Connection:
             self.finish_stream(event.stream_id, None)
         elif isinstance(event, h2.events.StreamReset) and event.stream_id in self.streams:
             self.finish_stream(event.stream_id, repr(event))
-        elif isinstance(event, h2.events.ConnectionTerminated):
-            raise ConnectionError(repr(event))  # h2 accepts no frame after GOAWAY.
+
+    def handle_frame(self, header: bytes, payload: bytes) -> None:
+        """Keeps GOAWAY from h2, which accepts no frame after it, although the streams up to its last id may finish."""
+        if header[3] == GOAWAY_FRAME:
+            self.is_draining = True
+            for stream_id in [stream_id for stream_id in self.streams if stream_id > int.from_bytes(payload[:4])]:
+                self.finish_stream(stream_id, f"GOAWAY {payload!r}")
+            return
+        for event in self.state.receive_data(header + payload):
+            self.handle_event(event)
+        self.writer.write(self.state.data_to_send())
 
     async def read_frames(self, reader: asyncio.StreamReader) -> None:
         """Ends with the connection. A second reply on a stream is a protocol error, which fails all open streams."""
-        cause = "end of file"
+        cause = ""
         try:
-            while data := await reader.read(65536):
-                for event in self.state.receive_data(data):
-                    self.handle_event(event)
-                self.writer.write(self.state.data_to_send())
-        except (OSError, h2.exceptions.ProtocolError) as error:
+            while self.streams or not self.is_draining:
+                header = await reader.readexactly(FRAME_HEADER_BYTES)
+                self.handle_frame(header, await reader.readexactly(int.from_bytes(header[:3])))
+        except (OSError, EOFError, h2.exceptions.ProtocolError) as error:
             cause = repr(error)
         self.writer.close()
         for stream_id in list(self.streams):

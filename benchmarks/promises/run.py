@@ -9,10 +9,11 @@ import argparse
 import sys
 from pathlib import Path
 
-from checks import ALL_CHECKS, report_verdicts
+from checks import ALL_CHECKS, SHORT_CHECKS, report_verdicts
 from cluster import build_installation, start_cluster
 from history import load_history
 from recording import record_run
+from scenario import Scenario
 
 
 def main() -> int:
@@ -23,14 +24,18 @@ def main() -> int:
     parser.add_argument("--gateways", type=int, choices=range(3, 9), default=3)
     parser.add_argument("--workers", type=int, default=10, help="at least 10; replica subsets need more than 40")
     parser.add_argument("--random-seconds", type=float, default=60, help="length of the phase of random faults")
+    parser.add_argument("--short", action="store_true", help="fewer phases, and only the checks that hold on two cores")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run of your own")
     options = parser.parse_args()
     directory = options.directory.resolve()
+    run_phases, checks = (
+        (Scenario.run_short_phases, SHORT_CHECKS) if options.short else (Scenario.run_phases, ALL_CHECKS)
+    )
     if not options.check_only:
         installation = options.installation or build_installation()
         with start_cluster(directory, installation, options.workers, options.gateways) as cluster:
-            record_run(cluster, options.seed, 0.5, lambda scenario: scenario.run_phases(options.random_seconds))
-    return 0 if report_verdicts(load_history(directory / "history.pickle"), ALL_CHECKS) else 1
+            record_run(cluster, options.seed, 0.5, lambda scenario: run_phases(scenario, options.random_seconds))
+    return 0 if report_verdicts(load_history(directory / "history.pickle"), checks) else 1
 
 
 if __name__ == "__main__":

@@ -223,6 +223,14 @@ class Scenario:
                     self.hold_fault(kind, [self.cluster.leader], 7)
                     time.sleep(4)
 
+    def run_short_phases(self, random_seconds: float) -> None:
+        for controller in self.controllers:
+            self.cluster.copy_disk(controller)
+        self.surge.set()
+        self.run_revocations()
+        self.run_outages()
+        self.run_random_faults(random_seconds)
+
     def run_phases(self, random_seconds: float) -> None:
         for controller in self.controllers:
             self.cluster.copy_disk(controller)
