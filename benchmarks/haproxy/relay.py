@@ -116,6 +116,7 @@ def main() -> None:
     parser = create_parser(__doc__, 1)
     parser.add_argument("--payload-bytes", type=int, default=200_000)
     parser.add_argument("--priority", choices=("critical", "standard", "bulk"), default="bulk")
+    parser.add_argument("--warm-up", type=int, default=15, help="seconds of load before each of a gateway's figures")
     parser.add_argument("--forms", default="grpc,rest-binary,rest-json", help="HAProxy treats the last two alike")
     options = parser.parse_args()
     cpus = divide_cpus(LOAD_CPU_COUNT, options.gateway_cpus)
@@ -127,7 +128,7 @@ def main() -> None:
         if options.system == "haproxy":
             server, warm_up_seconds = start_haproxy(session, cpus, options), 1
         else:
-            server, warm_up_seconds = start_modelpool(session, scenario, cpus, options.installation), 12
+            server, warm_up_seconds = start_modelpool(session, scenario, cpus, options.installation), options.warm_up
         figures = [
             f"| {form} {measure_relay(session, server, cpus, requests[form], warm_up_seconds)}"
             for form in options.forms.split(",")

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -40,6 +42,33 @@ class BenchTest {
                 .hasSize(7)
                 .containsOnly("HELD");
         assertThat(report).isEqualTo(JsonMapper.shared().readTree(directory.resolve("report.json")));
+    }
+
+    /** {@link HostTest} covers plain gRPC. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rest", "proxy"})
+    void productionConditionsHoldOverTheProtocol(String protocol, @TempDir Path directory) {
+        TestCluster.runModelpool(
+                        "bench",
+                        HostTest.SCENARIO,
+                        "--protocol",
+                        protocol,
+                        "--compute",
+                        "wait",
+                        "--size-scale",
+                        "1/256",
+                        "--warm-up",
+                        "2",
+                        "--output",
+                        directory.toString())
+                .requireSuccess();
+        JsonNode report = JsonMapper.shared().readTree(directory.resolve("report.json"));
+        assertThat(report.at("/run/tls").asBoolean()).isTrue();
+        assertThat(report.path("expectations")
+                        .valueStream()
+                        .map(goal -> goal.path("met").asBoolean()))
+                .containsExactly(true, true);
+        assertThat(report.at("/proxy_counts/calls").asLong(0) > 0).isEqualTo(protocol.equals("proxy"));
     }
 
     @Test

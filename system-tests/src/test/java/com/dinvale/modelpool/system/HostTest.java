@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A run on two hosts, for which loopback addresses stand in. */
 @Tag("deadlines")
 class HostTest {
-    private static final String SCENARIO = TestCluster.CHECKOUT
+    static final String SCENARIO = TestCluster.CHECKOUT
             .resolve("system-tests/src/test/resources/production-conditions.json")
             .toString();
 
