@@ -71,7 +71,7 @@ def run_haproxy(session: Session, options: argparse.Namespace, scenario: Scenari
 def print_figures(system: str, scenario: Scenario, report_file: Path) -> None:
     figures = [system]
     for model, group in zip(scenario["models"], json.loads(report_file.read_text())["groups"], strict=False):
-        figures.append(f"| {group['name']} ok={group['success_ratio']:.5f}")
+        figures.append(f"| {group['name']} ok={group['success_ratio']:.5f} lag_p99={group['lag_p99_ms']}")
         if model["priority"] == "critical":
             figures += [f"wait_{key}={float(group[f'{key}_ms']) - model['compute_ms']:.1f}" for key in ("p50", "p99")]
         else:

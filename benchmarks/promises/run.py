@@ -6,14 +6,23 @@ See journal/independent-check.md.
 """
 
 import argparse
+import os
 import sys
 from pathlib import Path
 
 from checks import ALL_CHECKS, SHORT_CHECKS, report_verdicts
-from cluster import build_installation, start_cluster
+from cluster import build_installation, run_command, start_cluster
 from history import load_history
 from recording import record_run
 from scenario import Scenario
+
+
+def reduce_start_up_work(installation: Path) -> None:
+    """On a few CPUs, the nodes' compilers and warm-ups would leave none for the replicas that the checks wait for."""
+    run_command(installation / "bin/modelpool", "train")
+    os.environ["MODELPOOL_WARM_UP_LIMIT"] = "0s"
+    for role in ("GATEWAY", "CONTROLLER"):
+        os.environ[f"MODELPOOL_{role}_JAVA_OPTIONS"] = "-XX:TieredStopAtLevel=1"
 
 
 def main() -> int:
@@ -33,6 +42,8 @@ def main() -> int:
     )
     if not options.check_only:
         installation = options.installation or build_installation()
+        if len(os.sched_getaffinity(0)) <= 4:
+            reduce_start_up_work(installation)
         with start_cluster(directory, installation, options.workers, options.gateways) as cluster:
             record_run(cluster, options.seed, 0.5, lambda scenario: run_phases(scenario, options.random_seconds))
     return 0 if report_verdicts(load_history(directory / "history.pickle"), checks) else 1

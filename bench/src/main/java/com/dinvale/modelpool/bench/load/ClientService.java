@@ -47,8 +47,14 @@ final class ClientService {
     private final LiveCounters counters;
     private final SplittableRandom gatewayRandom;
     private final double[] gatewayWeights;
-    private final ExecutorService verifier = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("verifier").daemon().factory());
+
+    @SuppressWarnings("ThreadPriorityCheck")
+    private final ExecutorService verifier = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+            .name("verifier")
+            .priority(Thread.MIN_PRIORITY)
+            .daemon()
+            .factory());
+
     private final @Nullable Retry retry;
     private final long deadlineMicros;
     private final long clientTimeoutMicros;

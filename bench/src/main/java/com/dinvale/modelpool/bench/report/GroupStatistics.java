@@ -20,6 +20,7 @@ final class GroupStatistics {
     private final Model firstModel;
     private final Latencies latencies = new Latencies();
     private final Latencies refusalLatencies = new Latencies();
+    private final Latencies lags = new Latencies();
     private final List<Latencies> latenciesBySecond;
     private final Map<ReplyCode, Long> replies = new EnumMap<>(ReplyCode.class);
     private final int[] offered;
@@ -52,6 +53,9 @@ final class GroupStatistics {
             return;
         }
         attempts[second]++;
+        if (attempt.attemptIndex == 0) {
+            lags.addMicros(attempt.sentMicros - attempt.scheduledMicros);
+        }
         boolean refusal = attempt.code.hasOutcome(Outcome.OVERLOAD);
         if (refusal) {
             refusalLatencies.addMicros(attempt.endMicros - attempt.sentMicros);
@@ -92,6 +96,7 @@ final class GroupStatistics {
                 p99BySecond.indexOf(worstP99),
                 refusalLatencies.computePercentileMs(50),
                 refusalLatencies.computePercentileMs(99),
+                lags.computePercentileMs(99),
                 replies,
                 sumCounts(attempts),
                 new Report.Series(

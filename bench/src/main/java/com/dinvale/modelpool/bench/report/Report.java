@@ -40,6 +40,7 @@ public record Report(
      * The requests of a model or group.
      *
      * @param replies the final reply of each request; {@code attempts} also has retries and failovers
+     * @param lagP99Ms the generator's lag for these requests
      */
     public record Group(
             String name,
@@ -58,6 +59,7 @@ public record Report(
             int worstSecond,
             double refusalP50Ms,
             double refusalP99Ms,
+            double lagP99Ms,
             Map<ReplyCode, Long> replies,
             long attempts,
             Series series) {}
