@@ -25,15 +25,19 @@ spec:
           args:
             - gateway
             - --id=$(POD_NAME)
-            - --advertise-host=$(POD_NAME).gateway
+            # Clients in other namespaces learn this name, so the certificate has *.gateway.NAMESPACE.svc.
+            - --advertise-host=$(POD_NAME).gateway.$(POD_NAMESPACE).svc
             - --tls-dir=/etc/modelpool/tls
             - --controllers=controller-0.controller:8101,controller-1.controller:8101,controller-2.controller:8101
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
           ports:
             - {name: http, containerPort: 8000}
             - {name: grpc, containerPort: 8001}
             - {name: link, containerPort: 8002}
+          # The pod leaves the Service while it still accepts connections. Then come --drain-delay and --drain-timeout.
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
           readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2}
           livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30}
           resources: {requests: {cpu: "2", memory: 1280Mi}, limits: {cpu: "2", memory: 1280Mi}}
@@ -54,6 +58,7 @@ spec:
   selector: {app: modelpool, role: gateway}
   ports:
     - {name: http, port: 8000}
+    - {name: grpc, port: 8001}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -62,7 +67,7 @@ spec:
   maxUnavailable: 1
   selector: {matchLabels: {app: modelpool, role: gateway}}
 ---
-# Clients connect here. It lists only ready gateways.
+# For clients without the proxy or the Java client. It lists only ready gateways.
 apiVersion: v1
 kind: Service
 metadata: {name: inference}
