@@ -8,6 +8,7 @@ from collections import Counter
 from typing import Any
 
 from harness import DIRECTORY, Cpus, Scenario, Server, Session, find_free_ports, find_modelpool, run_command
+from static_worker import HEALTH_HOST
 
 # By priority: the timeout of one try, the timeout in the proxy's queue, and that queue's length for each slot.
 LIMITS = {"critical": ("80ms", "100ms", 1.0), "standard": ("300ms", "500ms", 5.0), "bulk": ("800ms", "500ms", 0.2)}
@@ -106,12 +107,9 @@ def format_group(model: dict[str, Any], quota: float, slots_by_port: dict[int, i
   timeout server {try_timeout}
   timeout queue {queue_timeout}
 """
+    options = f"{tls} pool-purge-delay 10m check no-check-ssl addr {HEALTH_HOST} inter 100ms fall 2 rise 2"
     for port, count in slots_by_port.items():
-        # Each check is a handshake, so only a critical model's are frequent.
-        interval = "100ms" if model["priority"] == "critical" else "1s"
-        backend += (
-            f"  server worker-{port} 127.0.0.1:{port} {tls} maxconn {count} check inter {interval} fall 2 rise 2\n"
-        )
+        backend += f"  server worker-{port} 127.0.0.1:{port} maxconn {count} {options} port {port}\n"
     return rules, backend
 
 
@@ -127,7 +125,9 @@ def start_partition(proxies: Proxies, scenario: Scenario, scale: float, cpus: Cp
         workers.append(proxies.session.start_process(cpus.back, command))
     rules = routes = backends = ""
     for model in scenario["models"]:
-        quota = model["quota_rps"] * scale * model.get("count", 1) / proxy_count
+        # The proxies share no counters, so a critical model gets its whole quota at each.
+        quota = model["quota_rps"] * scale * model.get("count", 1)
+        quota /= 1 if model["priority"] == "critical" else proxy_count
         servers = {port: slots[model["name"]] for port, slots in slots_by_port.items() if slots[model["name"]]}
         group_rules, backend = format_group(model, quota, servers, proxies.mutual_tls)
         rules, backends = rules + group_rules, backends + backend

@@ -3,8 +3,10 @@
 Usage: static_worker.py PORT TLS_DIRECTORY GROUPS_JSON   It speaks the REST subset that `modelpool bench` sends.
 """
 
+import contextlib
 import hashlib
 import json
+import socket
 import ssl
 import sys
 import threading
@@ -16,6 +18,7 @@ from typing import Any
 
 # Requests that may wait for each slot; further ones get 503, and the proxy tries another worker.
 QUEUE_PER_SLOT = {"critical": 1, "standard": 8, "bulk": 3}
+HEALTH_HOST = "127.0.0.2"
 DATA_START, DATA_END = b'"data":["', b'"]}]}'
 
 
@@ -53,9 +56,6 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
-    def do_GET(self) -> None:
-        self.send_reply(200, b"{}")
-
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"]))
         name = self.path.split("/")[3]
@@ -74,9 +74,18 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 128
 
     def handle_error(self, request: object, client_address: object) -> None:
-        """A proxy closes its connection after a timeout or a health check, which is expected."""
+        """A proxy closes its connection after a timeout, which is expected."""
         if not isinstance(sys.exc_info()[1], OSError):
             traceback.print_exc()
+
+
+def answer_health_checks(port: int) -> None:
+    """Without TLS, because a handshake for each check would cost more CPU time than the requests do."""
+    with socket.create_server((HEALTH_HOST, port)) as listener:
+        while True:
+            with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                connection.recv(1024)
+                connection.sendall(b"HTTP/1.0 200 OK\r\n\r\n")
 
 
 def main() -> None:
@@ -88,6 +97,7 @@ def main() -> None:
     context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
     server = Server(("127.0.0.1", int(sys.argv[1])), Handler)
     server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+    threading.Thread(target=answer_health_checks, args=[int(sys.argv[1])], daemon=True).start()
     server.serve_forever()
 
 
