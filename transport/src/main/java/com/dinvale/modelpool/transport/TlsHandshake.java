@@ -11,6 +11,9 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one connection's TLS handshake on the process's handshake loop, and then moves the connection to the loop that
@@ -29,7 +32,10 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     /** The unfinished handshakes of accepted connections, oldest first. Confined to {@link #LOOP}. */
     private static final SequencedSet<TlsHandshake> ACCEPTED = new LinkedHashSet<>();
 
+    private static final Logger LOG = LoggerFactory.getLogger(TlsHandshake.class);
+
     private final Channel channel;
+    private final TlsCredentials.Usage usage;
     private final NodeLoop targetLoop;
     private final Consumer<Channel> initializer;
     private final long startNanos = System.nanoTime();
@@ -37,7 +43,8 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
     /** {@code initializer} runs on {@code targetLoop}; the handlers that it adds then get {@code channelActive}. */
-    TlsHandshake(Channel channel, NodeLoop targetLoop, Consumer<Channel> initializer) {
+    TlsHandshake(Channel channel, TlsCredentials.Usage usage, NodeLoop targetLoop, Consumer<Channel> initializer) {
+        this.usage = usage;
         this.channel = channel;
         this.targetLoop = targetLoop;
         this.initializer = initializer;
@@ -60,7 +67,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
         tls.handshakeFuture().addListener(handshake -> {
             ACCEPTED.remove(this);
             if (!handshake.isSuccess()) {
-                result.completeExceptionally(handshake.cause());
+                result.completeExceptionally(findRootCause(handshake.cause()));
                 return;
             }
             targetLoop.adoptChannel(channel).thenRun(this::activateHandlers).exceptionally(cause -> {
@@ -91,8 +98,21 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        boolean betweenNodes = usage == TlsCredentials.Usage.NODE_CLIENT || usage == TlsCredentials.Usage.NODE_SERVER;
+        if (betweenNodes && cause.getCause() instanceof SSLException) {
+            LOG.warn(
+                    "the TLS handshake with {} failed: {}",
+                    channel.remoteAddress(),
+                    findRootCause(cause).getMessage());
+        }
         result.completeExceptionally(cause);
         context.close();
+    }
+
+    /** BoringSSL's own exception does not say why it has rejected a certificate. */
+    private static Throwable findRootCause(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null ? failure : findRootCause(cause);
     }
 
     @Override

@@ -20,10 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens listeners and connections on one event loop, under one node's security settings. */
 public final class Transport {
@@ -31,8 +28,6 @@ public final class Transport {
 
     /** Reads grow to four times Netty's default limit on a connection that fills them. */
     private static final RecvByteBufAllocator READ_SIZES = new AdaptiveRecvByteBufAllocator(64, 2048, 256 << 10);
-
-    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     private final NodeLoop loop;
     private final Security security;
@@ -152,26 +147,12 @@ public final class Transport {
             initializer.accept(channel);
             return CompletableFuture.completedFuture(channel);
         }
-        TlsHandshake handshake = new TlsHandshake(channel, targetLoop, initializer);
+        TlsHandshake handshake = new TlsHandshake(channel, usage, targetLoop, initializer);
         if (usage != TlsCredentials.Usage.NODE_CLIENT && !handshake.tryAdmit()) {
             channel.close();
             return CompletableFuture.failedFuture(new IOException("too many TLS handshakes are under way"));
         }
-        CompletableFuture<Channel> result = handshake.start(credentials.createHandler(usage, channel.alloc()));
-        if (usage == TlsCredentials.Usage.NODE_CLIENT || usage == TlsCredentials.Usage.NODE_SERVER) {
-            result.whenComplete((ready, cause) -> {
-                if (cause instanceof SSLException) {
-                    LOG.warn("the TLS handshake with {} failed: {}", channel.remoteAddress(), describeFailure(cause));
-                }
-            });
-        }
-        return result;
-    }
-
-    /** BoringSSL's own message only says that a certificate was rejected; the cause says why. */
-    private static String describeFailure(Throwable failure) {
-        Throwable cause = failure.getCause();
-        return failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
+        return handshake.start(credentials.createHandler(usage, channel.alloc()));
     }
 
     private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

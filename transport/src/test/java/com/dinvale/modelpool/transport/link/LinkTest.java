@@ -125,6 +125,15 @@ class LinkTest {
     }
 
     @Test
+    void untrustedCertificateIsNamedAsTheCause() throws Exception {
+        Address address = listen(issue("authority", NodeRole.WORKER, "server"));
+        assertThat(dial(issue("other", NodeRole.GATEWAY, "client"), address)
+                        .closed
+                        .get())
+                .containsPattern("(?i)certification path|signature|trust anchor");
+    }
+
+    @Test
     void replacedCredentialsApplyToNewLinks() throws Exception {
         Address address = listen(issue("old", NodeRole.WORKER, "server"));
         Security client = issue("new", NodeRole.GATEWAY, "client");
