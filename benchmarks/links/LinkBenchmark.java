@@ -1,4 +1,9 @@
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.transport.link.PersistentLink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
@@ -30,8 +35,8 @@ public final class LinkBenchmark {
 
     private LinkBenchmark() {}
 
-    /** Arguments: worker or gateway, a TLS directory or "plaintext", the port, and the gateway's payload size. */
-    public static void main(String[] arguments) throws InterruptedException {
+    /** Arguments: worker or gateway, a TLS directory or "plaintext", the port, and for the gateway a payload size or mesh=COUNT. */
+    public static void main(String[] arguments) throws InterruptedException, IOException {
         NodeLoop loop = new NodeLoop("main");
         Security security = arguments[1].equals("plaintext") ? Security.LOOPBACK : new Security(Path.of(arguments[1]), false);
         Transport transport = new Transport(loop, security, IoLoops.startLoops(loop, 0, 1));
@@ -41,7 +46,54 @@ public final class LinkBenchmark {
             System.out.println("listening");
             new CountDownLatch(1).await();
         }
-        int payloadBytes = Integer.parseInt(arguments[3]);
+        if (arguments[3].startsWith("mesh=")) {
+            measureMesh(transport, address, Integer.parseInt(arguments[3].substring("mesh=".length())));
+        } else {
+            measureRequests(transport, address, Integer.parseInt(arguments[3]));
+        }
+    }
+
+    /** Dials {@code linkCount} links at once, as a gateway does when it starts, and probes its loop meanwhile. */
+    private static void measureMesh(Transport transport, Address address, int linkCount) throws InterruptedException, IOException {
+        long startKibibytes = readResidentKibibytes();
+        long startNanos = System.nanoTime();
+        CountDownLatch unopened = new CountDownLatch(linkCount);
+        LinkListener<WorkerMessage, GatewayMessage> listener = new LinkListener<>() {
+            @Override
+            public void onOpened(Link<GatewayMessage> link) {
+                unopened.countDown();
+            }
+
+            @Override
+            public void onMessage(WorkerMessage message, ByteBuf payload) {}
+
+            @Override
+            public void onClosed(String cause) {}
+        };
+        transport.getLoop().callAndWait(() -> IntStream.range(0, linkCount)
+                .mapToObj(index -> new PersistentLink<>(transport, LinkProtocol.createDispatch(), address, listener))
+                .toList());
+        long longestWaitNanos = 0;
+        while (!unopened.await(1, TimeUnit.MILLISECONDS) && System.nanoTime() - startNanos < 60_000_000_000L) {
+            long probeNanos = System.nanoTime();
+            longestWaitNanos = Math.max(longestWaitNanos, transport.getLoop().callAndWait(System::nanoTime) - probeNanos);
+        }
+        System.out.printf(
+                "%d of %d links in %.1f s; loop: %d ms of CPU, longest wait %d ms; %d MiB more resident%n",
+                linkCount - unopened.getCount(),
+                linkCount,
+                (System.nanoTime() - startNanos) / 1e9,
+                transport.getLoop().callAndWait(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime) / 1_000_000,
+                longestWaitNanos / 1_000_000,
+                (readResidentKibibytes() - startKibibytes) >> 10);
+    }
+
+    private static long readResidentKibibytes() throws IOException {
+        return 4 * Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ")[1]);
+    }
+
+    private static void measureRequests(Transport transport, Address address, int payloadBytes) throws InterruptedException {
+        NodeLoop loop = transport.getLoop();
         Sender sender = new Sender(payloadBytes);
         if (payloadBytes > 32 << 10) {
             LinkProtocol.createDispatch().dialPayloadLink(transport, address, Priority.BULK, sender);

@@ -276,9 +276,7 @@ class ModelProcessTest {
         worker = new WorkerFixture(temporaryDirectory, cpus.length);
         worker.loadModel(worker.createModel("standard", HEADER));
         Path standard = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
-        assertThat(worker.exclusiveSlotReported).isFalse();
         worker.loadModel(worker.createModel("critical", HEADER).setPriority(Priority.CRITICAL));
-        assertThat(worker.exclusiveSlotReported).isTrue();
         Path critical = worker.listProcesses().stream()
                 .map(process -> Path.of("/proc/" + process.pid()))
                 .filter(path -> !path.equals(standard))

@@ -51,7 +51,6 @@ final class WorkerFixture implements AutoCloseable {
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
-    volatile boolean exclusiveSlotReported;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
     private final ModelProcesses processes;
@@ -71,7 +70,6 @@ final class WorkerFixture implements AutoCloseable {
         isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
         processes = loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, TIMEOUT));
-        loop.execute(() -> processes.setExclusiveSlotListener(present -> exclusiveSlotReported = present));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
@@ -43,7 +42,6 @@ public final class ModelProcesses implements AutoCloseable {
     private final Channel listener;
     private final int directoryDescriptor;
     private final Scheduler.Timer watchdog;
-    private Consumer<Boolean> exclusiveSlotListener = present -> {};
     private long nextLaunchId = 1;
 
     public ModelProcesses(NodeLoop loop, ModelCommand command, CpuIsolation isolation, Duration loadTimeout) {
@@ -101,11 +99,6 @@ public final class ModelProcesses implements AutoCloseable {
         return channel;
     }
 
-    /** {@code listener} is told, possibly repeatedly, whether a slot is exclusive. Only if each slot is bound to a CPU. */
-    public void setExclusiveSlotListener(Consumer<Boolean> listener) {
-        exclusiveSlotListener = listener;
-    }
-
     /** Returns a process that has not been started. */
     public ModelProcess createProcess(ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
         long launchId = nextLaunchId++;
@@ -131,7 +124,6 @@ public final class ModelProcesses implements AutoCloseable {
             }
         }
         boolean hasExclusiveSlots = sharedSlots.cardinality() < command.getSlotCount();
-        exclusiveSlotListener.accept(hasExclusiveSlots);
         launcher.execute(() -> {
             isolation.setLoaderSlots(loaderSlots);
             isolation.updateSessionWeight(hasExclusiveSlots);
