@@ -14,8 +14,8 @@ from pathlib import Path
 PROTOCOLS = ("grpc", "rest-binary", "rest-json")
 # JSON over HTTP/2, on the gRPC port.
 REST_HTTP2 = "rest-http2"
-# A result of the synthetic model, without the model name.
-GRPC_RESULT_BYTES = 265
+# A result of the synthetic model, without the model name. The times in it vary by a few bytes.
+GRPC_RESULT_BYTES = 371
 TLS_SETUP_SECONDS = 1.5
 
 

@@ -5,6 +5,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
@@ -152,6 +153,20 @@ final class WireFormat {
         } catch (InvalidInputException e) {
             throw new IOException(e.getMessage(), e);
         }
-        return new InferenceReply.Result(response.getModelVersion(), List.copyOf(outputs));
+        return new InferenceReply.Result(response.getModelVersion(), new TracedOutputs(outputs, readTrace(response)));
+    }
+
+    private static RequestTrace readTrace(ModelInferResponse response) {
+        InferParameter absent = InferParameter.getDefaultInstance();
+        return new RequestTrace(
+                response.getParametersOrDefault(RequestTrace.WORKER, absent).getStringParam(),
+                (int) response.getParametersOrDefault(RequestTrace.ATTEMPTS, absent)
+                        .getInt64Param(),
+                response.getParametersOrDefault(RequestTrace.GATEWAY_MICROS, absent)
+                        .getInt64Param(),
+                response.getParametersOrDefault(RequestTrace.QUEUE_MICROS, absent)
+                        .getInt64Param(),
+                response.getParametersOrDefault(RequestTrace.MODEL_MICROS, absent)
+                        .getInt64Param());
     }
 }

@@ -85,7 +85,7 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             connection.execute(() -> call.onDeferred(this));
         } else {
             state.backend.recordRefusal(modelName, recentRefusal.reason());
-            deliverFailure(recentRefusal);
+            deliverFailure(recentRefusal, CallTrace.NONE);
         }
     }
 
@@ -150,9 +150,9 @@ final class BackendCall implements InferenceCall<ByteBuf> {
     public void onResult(String digest, ByteBuf outputs, CallTrace trace) {
         ByteBuf retained = outputs.retainedSlice();
         if (connection.isAccessible()) {
-            call.onResult(digest, retained);
+            call.onResult(digest, retained, trace);
         } else {
-            connection.execute(() -> call.onResult(digest, retained));
+            connection.execute(() -> call.onResult(digest, retained, trace));
         }
     }
 
@@ -162,14 +162,14 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         if (permits != null && failure.reason() == Reason.QUOTA_EXCEEDED) {
             permits.recordQuotaRefusal(failure, connection.getNanos());
         }
-        deliverFailure(failure);
+        deliverFailure(failure, trace);
     }
 
-    private void deliverFailure(Failure failure) {
+    private void deliverFailure(Failure failure, CallTrace trace) {
         if (connection.isAccessible()) {
-            call.onFailure(this, failure);
+            call.onFailure(this, failure, trace);
         } else {
-            connection.execute(() -> call.onFailure(this, failure));
+            connection.execute(() -> call.onFailure(this, failure, trace));
         }
     }
 

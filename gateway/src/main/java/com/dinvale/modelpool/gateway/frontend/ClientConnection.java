@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection implements Executor {
     /** One read per loop iteration, so that connections take turns. */
     private static final RecvByteBufAllocator READ_ALLOCATOR =
-            new AdaptiveRecvByteBufAllocator(4096, 4096, 64 << 10).maxMessagesPerRead(1);
+            new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10).maxMessagesPerRead(1);
 
     private static final long CRITICAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 

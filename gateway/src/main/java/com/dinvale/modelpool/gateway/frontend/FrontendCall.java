@@ -1,13 +1,17 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
@@ -59,6 +63,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private Phase phase = Phase.RECEIVING;
     private Step step = Step.READ_HEAD;
     private String resultDigest = "";
+    private RequestTrace trace = RequestTrace.NONE;
     private long writeStartNanos;
     private String modelName = "";
     private @Nullable ModelPolicy model;
@@ -87,7 +92,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Takes ownership of {@code reply}, whose encoded result starts at {@link #getReplyPrefixBytes}. */
     abstract void writeResult(ByteBuf reply);
 
-    abstract void writeFailure(Failure failure);
+    abstract void writeFailure(Failure failure, RequestTrace trace);
 
     /** Drops a reply that the client does not read. */
     abstract void abortReply();
@@ -293,18 +298,31 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     /** Takes ownership of {@code outputs}. */
-    final void onResult(String digest, ByteBuf outputs) {
+    final void onResult(String digest, ByteBuf outputs, CallTrace backendTrace) {
         backendCall = null;
+        setTrace(backendTrace);
         if (hasReplied() || !reserveOrRefuse(outputs.readableBytes())) {
             outputs.release();
             return;
         }
         memory.setBuffer(outputs);
         resultDigest = digest;
+        codec.setTrace(trace);
         if (!isBufferSmall()) {
             connection.recordCall(isCritical(), outputs.readableBytes(), false);
         }
         runStep(Step.ENCODE_REPLY, isBufferSmall());
+    }
+
+    private void setTrace(CallTrace backendTrace) {
+        long otherNanos =
+                connection.getNanos() - arrivalNanos - backendTrace.queueNanos() - backendTrace.serviceNanos();
+        trace = new RequestTrace(
+                backendTrace.workerId(),
+                backendTrace.attemptCount(),
+                NANOSECONDS.toMicros(Math.max(0, otherNanos)),
+                NANOSECONDS.toMicros(backendTrace.queueNanos()),
+                NANOSECONDS.toMicros(backendTrace.serviceNanos()));
     }
 
     private void writeReply() {
@@ -402,8 +420,11 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                                 Reason.DRAINING, modelName, "this gateway is shutting down; try another"));
     }
 
-    final void onFailure(BackendCall source, Failure failure) {
+    final void onFailure(BackendCall source, Failure failure, CallTrace backendTrace) {
         if (source.equals(backendCall)) {
+            if (admitted) {
+                setTrace(backendTrace);
+            }
             backendCall = null;
             refuse(failure);
         }
@@ -427,7 +448,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                                 failure.reason(),
                                 failure.message().substring(0, MAX_MESSAGE_LENGTH),
                                 failure.fallback(),
-                                failure.retryAfterMillis()));
+                                failure.retryAfterMillis()),
+                trace);
     }
 
     private void endBackendCall(@Nullable Failure failure) {

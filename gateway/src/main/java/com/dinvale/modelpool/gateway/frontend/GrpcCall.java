@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.gateway.frontend.GrpcHeaders.PREFIX_BYTES;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.GrpcCodec;
 import io.netty.buffer.ByteBuf;
@@ -67,8 +68,8 @@ final class GrpcCall extends Http2Call {
     }
 
     @Override
-    void writeFailure(Failure failure) {
+    void writeFailure(Failure failure, RequestTrace trace) {
         upload.end();
-        connection.writeGrpcFailure(stream, failure);
+        connection.writeGrpcFailure(stream, failure, trace);
     }
 }

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,9 +12,11 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Parses and creates the headers and trailers of gRPC. Confined to one event loop. */
 final class GrpcHeaders {
@@ -55,7 +58,7 @@ final class GrpcHeaders {
     }
 
     /** Creates trailers; if {@code headersSent} is false, they also have the fields of the response headers. */
-    Http2Headers createFailure(Failure failure, boolean headersSent) {
+    Http2Headers createFailure(Failure failure, RequestTrace trace, boolean headersSent) {
         EncodedFailure last = lastFailures.get(failure.reason());
         if (last == null
                 || !last.failure().message().equals(failure.message())
@@ -67,6 +70,11 @@ final class GrpcHeaders {
         if (failure.reason().getOutcome() == Outcome.OVERLOAD) {
             fields = fields.clone();
             fields[fields.length - 1] = new AsciiString(Integer.toString(failure.retryAfterMillis()));
+        }
+        List<String> traceHeaders = trace.listHeaders();
+        if (!traceHeaders.isEmpty()) {
+            fields = Stream.concat(Arrays.stream(fields), traceHeaders.stream().map(AsciiString::of))
+                    .toArray(AsciiString[]::new);
         }
         return headersSent
                 ? ReadOnlyHttp2Headers.trailers(false, fields)

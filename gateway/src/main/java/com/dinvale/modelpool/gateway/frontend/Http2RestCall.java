@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -40,8 +41,9 @@ final class Http2RestCall extends Http2Call {
     }
 
     @Override
-    void writeFailure(Failure failure) {
+    void writeFailure(Failure failure, RequestTrace trace) {
         upload.end();
-        connection.writeRestFailure(stream, failure);
+        connection.writeRestFailure(
+                stream, connection.getClient().getLoop().restReplies.encodeFailure(failure, trace));
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -165,9 +166,13 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     }
 
     void writeGrpcFailure(Http2Stream stream, Failure failure) {
+        writeGrpcFailure(stream, failure, RequestTrace.NONE);
+    }
+
+    void writeGrpcFailure(Http2Stream stream, Failure failure, RequestTrace trace) {
         writeReply(
                 stream,
-                client.getLoop().grpcHeaders.createFailure(failure, stream.isHeadersSent()),
+                client.getLoop().grpcHeaders.createFailure(failure, trace, stream.isHeadersSent()),
                 Unpooled.EMPTY_BUFFER,
                 null);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
 import com.dinvale.modelpool.transport.http.HttpHandler;
@@ -399,8 +400,8 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
         }
 
         @Override
-        void writeFailure(Failure failure) {
-            writeReply(client.getLoop().restReplies.encodeFailure(failure));
+        void writeFailure(Failure failure, RequestTrace trace) {
+            writeReply(client.getLoop().restReplies.encodeFailure(failure, trace));
         }
 
         @Override

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.inference.ModelConfig;
 import com.dinvale.modelpool.api.proto.inference.ModelInput;
@@ -29,6 +30,13 @@ final class RestReplies {
 
     /** A flood repeats one refusal, so the last one of each reason is kept in encoded form. */
     private final Map<Reason, EncodedFailure> lastFailures = new EnumMap<>(Reason.class);
+
+    RestReply encodeFailure(Failure failure, RequestTrace trace) {
+        List<String> traceHeaders = trace.listHeaders();
+        return traceHeaders.isEmpty()
+                ? encodeFailure(failure)
+                : encodeFailure(failure, failure.reason().getHttpStatus(), traceHeaders);
+    }
 
     RestReply encodeFailure(Failure failure) {
         Reason reason = failure.reason();

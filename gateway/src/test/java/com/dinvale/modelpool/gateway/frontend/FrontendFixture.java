@@ -50,6 +50,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     /** Below the transfer timeout, so that the sweep cannot hide a call that was not closed. */
     static final Duration TIMEOUT = Duration.ofSeconds(25);
 
+    private static final CallTrace TRACE = new CallTrace("worker-7", 2, 3000, 40_000_000);
     private static final ByteBuf LARGE_OUTPUTS = createLargeOutputs();
 
     final NodeLoop loop = new NodeLoop("frontend-test");
@@ -64,6 +65,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean leaseValid = true;
     volatile boolean ready = true;
     volatile boolean overQuota;
+    volatile boolean failingAttempts;
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -170,12 +172,14 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 Runnable reply = () -> {
                     if (!ended) {
                         ended = true;
-                        call.onResult(
-                                DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs, CallTrace.NONE);
+                        call.onResult(DIGEST, call.getModelName().equals("expand") ? LARGE_OUTPUTS : inputs, TRACE);
                     }
                     inputs.release();
                 };
-                if (call.getModelName().equals("hold")) {
+                if (failingAttempts) {
+                    inputs.release();
+                    rejectInputs(new Failure(Reason.WORKER_LOST, "WORKER_LOST", "", 0));
+                } else if (call.getModelName().equals("hold")) {
                     heldReplies.add(reply);
                 } else {
                     loop.execute(reply);
@@ -186,7 +190,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
             public void rejectInputs(Failure failure) {
                 if (!ended) {
                     ended = true;
-                    call.onFailure(failure, CallTrace.NONE);
+                    call.onFailure(failure, TRACE);
                 }
             }
 

@@ -110,6 +110,9 @@ class GrpcProtocolTest {
         assertThat(response.getId()).isEqualTo("réq-1");
         assertThat(response.getModelVersion()).isEqualTo(FrontendFixture.DIGEST);
         assertThat(response.getParametersOrThrow("digest").getStringParam()).isEqualTo(FrontendFixture.DIGEST);
+        assertThat(response.getParametersOrThrow("worker").getStringParam()).isEqualTo("worker-7");
+        assertThat(response.getParametersOrThrow("model_us").getInt64Param()).isEqualTo(40_000);
+        assertThat(response.getParametersMap()).containsKeys("attempts", "gateway_us", "queue_us");
         assertThat(response.getOutputs(0).getShapeList()).containsExactly(1L);
         assertThat(response.getRawOutputContentsList()).isEqualTo(request.getRawInputContentsList());
     }
@@ -128,6 +131,19 @@ class GrpcProtocolTest {
                 .isEqualTo(reason.getOutcome() == Outcome.INVALID ? null : "manual-review");
         assertThat(trailers.get("grpc-retry-pushback-ms"))
                 .isEqualTo(reason.getOutcome() == Outcome.OVERLOAD ? "1500" : null);
+    }
+
+    @Test
+    void fallbackNamesItsWorkerAndTimes() throws IOException {
+        fixture.failingAttempts = true;
+        assertThat(client.callMethod("ModelInfer", createRequest("echo", TEXT)).trailers())
+                .containsEntry("modelpool-worker", "worker-7")
+                .containsEntry("modelpool-attempts", "2")
+                .containsEntry("modelpool-queue-us", "3")
+                .containsKeys("modelpool-gateway-us", "modelpool-model-us");
+        assertThat(fixture.postJson("echo", RestProtocolTest.BODY).headers().firstValue("modelpool-worker"))
+                .contains("worker-7");
+        fixture.failingAttempts = false;
     }
 
     @Test

@@ -43,8 +43,9 @@ class Http2RestTest {
         String[] fields = lengthKnown ? new String[] {"content-length", "" + body.length()} : new String[0];
         Response response = postBody("echo", body.getBytes(UTF_8), fields);
         assertThat(response.trailers()).containsEntry("content-type", "application/json");
-        assertThat(response.data().toString(UTF_8))
-                .isEqualTo(fixture.postJson("echo", body).body());
+        String varying = "\"gateway_us\":\\d+";
+        assertThat(response.data().toString(UTF_8).replaceAll(varying, ""))
+                .isEqualTo(fixture.postJson("echo", body).body().replaceAll(varying, ""));
     }
 
     @Test

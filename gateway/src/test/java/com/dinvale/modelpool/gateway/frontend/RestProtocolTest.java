@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class RestProtocolTest {
     static final String BODY = createBody("receipt");
@@ -65,9 +66,12 @@ class RestProtocolTest {
                 {"inputs": [{"data": [[1, 2], [3, -4]], "unknown": {"data": [9]}, "shape": [2, 2], "datatype": "INT8", "name": "a", "parameters": null},\r
                             {"name": "b", "shape": [3], "datatype": "FP32", "data": [0.5, NaN, "-Infinity"]}],\r
                  "model_name": "ignored", "parameters": {"timeout": 180000, "other": [1], "sequence_id": 0, "sequence_end": false}, "id": "r\\"1"}""");
-        assertThat(parseBody(response))
-                .isEqualTo(JsonMapper.shared().readTree("""
-                {"model_name": "echo", "model_version": "DIGEST", "id": "r\\"1", "parameters": {"digest": "DIGEST"},
+        JsonNode result = parseBody(response);
+        assertThat(((ObjectNode) result.path("parameters")).remove("gateway_us").isIntegralNumber())
+                .isTrue();
+        assertThat(result).isEqualTo(JsonMapper.shared().readTree("""
+                {"model_name": "echo", "model_version": "DIGEST", "id": "r\\"1", "parameters":
+                 {"digest": "DIGEST", "worker": "worker-7", "attempts": 2, "queue_us": 3, "model_us": 40000},
                  "outputs": [{"name": "a", "datatype": "INT8", "shape": [2, 2], "data": [1, 2, 3, -4]},
                              {"name": "b", "datatype": "FP32", "shape": [3], "data": [0.5, "NaN", "-Infinity"]}]}""".replace("DIGEST", FrontendFixture.DIGEST)));
         assertThat(response.headers().firstValue("content-type")).contains("application/json");

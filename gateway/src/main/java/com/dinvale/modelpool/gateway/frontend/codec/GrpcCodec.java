@@ -7,6 +7,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.InferTensorContents;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
@@ -16,6 +17,7 @@ import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.api.proto.inference.ModelInferResponse.InferOutputTensor;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -278,12 +280,12 @@ public final class GrpcCodec extends RequestCodec {
         ProtoWriter.writeText(target, ModelInferResponse.MODEL_NAME_FIELD_NUMBER, modelName);
         ProtoWriter.writeText(target, ModelInferResponse.MODEL_VERSION_FIELD_NUMBER, digest);
         ProtoWriter.writeText(target, ModelInferResponse.ID_FIELD_NUMBER, requestId);
-        int entryIndex = ProtoWriter.startField(target, ModelInferResponse.PARAMETERS_FIELD_NUMBER);
-        ProtoWriter.writeText(target, MAP_KEY, "digest");
-        int valueIndex = ProtoWriter.startField(target, MAP_VALUE);
-        ProtoWriter.writeText(target, InferParameter.STRING_PARAM_FIELD_NUMBER, digest);
-        ProtoWriter.endField(target, valueIndex);
-        ProtoWriter.endField(target, entryIndex);
+        writeParameter(target, "digest", digest);
+        writeParameter(target, RequestTrace.WORKER, trace.worker());
+        writeParameter(target, RequestTrace.ATTEMPTS, trace.attemptCount());
+        writeParameter(target, RequestTrace.GATEWAY_MICROS, trace.gatewayMicros());
+        writeParameter(target, RequestTrace.QUEUE_MICROS, trace.queueMicros());
+        writeParameter(target, RequestTrace.MODEL_MICROS, trace.modelMicros());
 
         boolean typed = !raw && outputs.stream().allMatch(output -> getContentsField(output.getDataType()) != 0);
         for (Tensor output : outputs) {
@@ -309,6 +311,25 @@ public final class GrpcCodec extends RequestCodec {
                     ModelInferResponse.RAW_OUTPUT_CONTENTS_FIELD_NUMBER,
                     outputs.get(index).getData());
         }
+    }
+
+    private static void writeParameter(ByteBuf target, String key, String value) {
+        int entryIndex = ProtoWriter.startField(target, ModelInferResponse.PARAMETERS_FIELD_NUMBER);
+        ProtoWriter.writeText(target, MAP_KEY, key);
+        int valueIndex = ProtoWriter.startField(target, MAP_VALUE);
+        ProtoWriter.writeText(target, InferParameter.STRING_PARAM_FIELD_NUMBER, value);
+        ProtoWriter.endField(target, valueIndex);
+        ProtoWriter.endField(target, entryIndex);
+    }
+
+    private static void writeParameter(ByteBuf target, String key, long value) {
+        int valueBytes = CodedOutputStream.computeInt64Size(InferParameter.INT64_PARAM_FIELD_NUMBER, value);
+        // The key is short and ASCII, so both fields of the entry have a header of the same size.
+        ProtoWriter.writeFieldHeader(
+                target, ModelInferResponse.PARAMETERS_FIELD_NUMBER, 2 * TEXT_HEADER_BYTES + key.length() + valueBytes);
+        ProtoWriter.writeText(target, MAP_KEY, key);
+        ProtoWriter.writeFieldHeader(target, MAP_VALUE, valueBytes);
+        ProtoWriter.writeVarint(target.writeByte(InferParameter.INT64_PARAM_FIELD_NUMBER << 3), value);
     }
 
     private static void writeContents(DataType dataType, ByteBuffer data, ByteBuf target) {

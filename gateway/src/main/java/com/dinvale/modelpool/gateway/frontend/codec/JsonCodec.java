@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -401,6 +402,11 @@ public final class JsonCodec extends RequestCodec {
             }
             json.writeObjectPropertyStart("parameters")
                     .writeStringProperty("digest", digest)
+                    .writeStringProperty(RequestTrace.WORKER, trace.worker())
+                    .writeNumberProperty(RequestTrace.ATTEMPTS, trace.attemptCount())
+                    .writeNumberProperty(RequestTrace.GATEWAY_MICROS, trace.gatewayMicros())
+                    .writeNumberProperty(RequestTrace.QUEUE_MICROS, trace.queueMicros())
+                    .writeNumberProperty(RequestTrace.MODEL_MICROS, trace.modelMicros())
                     .writeEndObject();
             json.writeArrayPropertyStart("outputs");
             for (Tensor output : outputs) {

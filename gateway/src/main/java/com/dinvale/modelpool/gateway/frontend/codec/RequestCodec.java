@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class RequestCodec {
     /** Usually enough for the parts of a response that are not tensor contents. */
-    private static final int ENVELOPE_BYTES = 400;
+    private static final int ENVELOPE_BYTES = 512;
 
     /** Checking the length prefixes of this many {@code BYTES} elements takes about as long as a small body. */
     private static final int MAX_SHARED_ELEMENT_COUNT = 1024;
@@ -38,6 +39,7 @@ public abstract class RequestCodec {
     String modelName = "";
     String modelVersion = "";
     String requestId = "";
+    RequestTrace trace = RequestTrace.NONE;
 
     @Nullable
     ModelSignature signature;
@@ -90,6 +92,11 @@ public abstract class RequestCodec {
     }
 
     abstract void readInputs(ByteBuf body, InputBatch batch);
+
+    /** Sets the trace that the result reports. */
+    public final void setTrace(RequestTrace trace) {
+        this.trace = trace;
+    }
 
     /**
      * Returns a buffer, which the caller must release, with {@code prefixBytes} of room and then the body of the response
@@ -173,6 +180,10 @@ public abstract class RequestCodec {
 
     static InvalidInputException createTimeoutError() {
         return new InvalidInputException("parameter 'timeout' must be a non-negative integer number of microseconds");
+    }
+
+    public final String getRequestId() {
+        return requestId;
     }
 
     public final String getModelName() {
