@@ -12,7 +12,7 @@ import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.routing.CallHandle;
-import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.core.routing.InferenceCall;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.KeyMode;

@@ -8,7 +8,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
-import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.transport.NodeLoop;

@@ -29,7 +29,8 @@ public final class GatewayNode implements RunningNode {
     private final NodeLoop loop;
     private final IoLoops ioLoops;
     private final GatewaySettings settings;
-    private final RoutingBackend<GatewayCoordination> backend;
+    private final GatewayCoordination coordination;
+    private final RoutingBackend backend;
     private final Frontend frontend;
 
     /** Returns once the gateway listens on all of its ports. */
@@ -50,13 +51,11 @@ public final class GatewayNode implements RunningNode {
         this.ioLoops = ioLoops;
         this.settings = settings;
         Transport transport = new Transport(loop, node.security(), ioLoops);
-        backend = loop.callAndWait(() -> new RoutingBackend<>(
-                transport,
-                settings.routing(),
-                listener -> new GatewayCoordination(
-                        transport, node, settings.linkPort(), settings.grpcPort(), settings.controllers(), listener)));
-        Queue<MeterBinder> unboundMeters = new ConcurrentLinkedQueue<>(
-                List.of(backend.getCoordination(), new RoutingMetrics(loop, backend.getRouter())));
+        coordination = loop.callAndWait(() -> new GatewayCoordination(
+                transport, node, settings.linkPort(), settings.grpcPort(), settings.controllers(), settings.routing()));
+        backend = coordination.getBackend();
+        Queue<MeterBinder> unboundMeters =
+                new ConcurrentLinkedQueue<>(List.of(coordination, new RoutingMetrics(loop, backend.getRouter())));
         frontend = Frontend.start(
                 transport,
                 backend,
@@ -66,16 +65,16 @@ public final class GatewayNode implements RunningNode {
                         settings.keyMode(),
                         settings.maxConnectionAge()),
                 new GatewayEndpoints(
-                        () -> backend.isReady() && !backend.getCoordination().isEjected(),
+                        () -> backend.isReady() && !coordination.isEjected(),
                         new DirectoryEndpoint(
                                 loop,
-                                backend.getCoordination()::createDirectory,
+                                coordination::createDirectory,
                                 new NodeEndpoints(
                                         node.security(),
                                         backend::isReady,
                                         registry -> bindMeters(unboundMeters, registry)))));
         unboundMeters.add(frontend);
-        loop.execute(() -> backend.getCoordination().setPeerReturnListener(frontend::rebalanceConnections));
+        loop.execute(() -> coordination.setPeerReturnListener(frontend::rebalanceConnections));
         Thread.ofPlatform()
                 .name("warm-up-client")
                 .daemon()
@@ -103,14 +102,11 @@ public final class GatewayNode implements RunningNode {
         new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, settings.drainDelay().toNanos(), TimeUnit.NANOSECONDS)
                 .join();
-        if (!frontend.drain(settings.drainTimeout(), () -> loop.execute(backend::startDrain))) {
+        if (!frontend.drain(settings.drainTimeout(), () -> loop.execute(coordination::startDrain))) {
             LOG.warn("requests that were open after the drain timeout of {} got a fallback", settings.drainTimeout());
         }
         frontend.close();
-        loop.execute(() -> {
-            backend.close();
-            backend.getCoordination().close();
-        });
+        loop.execute(coordination::close);
         loop.close();
         ioLoops.close();
     }

@@ -17,7 +17,6 @@ import com.dinvale.modelpool.core.routing.PayloadHost;
 import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
-import com.dinvale.modelpool.core.routing.health.SlowGatewayDetector;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;

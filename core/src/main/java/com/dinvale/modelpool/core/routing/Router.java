@@ -146,6 +146,7 @@ public final class Router<P> {
         }
     }
 
+    /** Any thread may call this. */
     public PolicySnapshot getPolicy() {
         return context.getPolicy();
     }

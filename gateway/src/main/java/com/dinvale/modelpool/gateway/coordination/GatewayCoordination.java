@@ -7,19 +7,19 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
-import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
-import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.gateway.GatewayCore;
+import com.dinvale.modelpool.core.gateway.SlowGatewayDetector;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.quota.QuotaManager;
-import com.dinvale.modelpool.core.quota.TokenCallback;
-import com.dinvale.modelpool.core.routing.health.SlowGatewayDetector;
-import com.dinvale.modelpool.gateway.Coordination;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
+import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.LeaderLink;
@@ -29,21 +29,23 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.buffer.ByteBuf;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects a {@link GatewayCoordinator} to the leader and the other gateways. Created on, and confined to, the event loop. */
-public final class GatewayCoordination implements Coordination, MeterBinder, AutoCloseable {
+/** Connects a {@link GatewayCore} to the leader, the other gateways and the workers. Created on, and confined to, the event loop. */
+public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayCoordination.class);
 
-    private final Listener listener;
+    private final GatewayCore<ByteBuf> core;
+    private final RoutingBackend backend;
     private final NodeHello hello;
     private final GatewayMesh mesh;
     private final GatewayCoordinator coordinator;
@@ -59,8 +61,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
             int linkPort,
             int grpcPort,
             List<Address> controllers,
-            Listener listener) {
-        this.listener = listener;
+            RoutingOptions options) {
         grpcPorts.put(settings.id(), grpcPort);
         mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
         String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
@@ -73,25 +74,25 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
                                 .toString()))
                 .build();
-        slowDetector = new SlowGatewayDetector(transport.getLoop(), new DetectorHost());
-        coordinator = new GatewayCoordinator(
-                settings.id(), linkAddress, hello.getIncarnation(), transport.getLoop(), new CoordinatorHost());
+        core = new GatewayCore<>(
+                options,
+                linkAddress,
+                hello.getIncarnation(),
+                transport.getLoop(),
+                new SplittableRandom(),
+                new CoreHost());
+        coordinator = core.getCoordinator();
+        slowDetector = core.getSlowDetector();
+        backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
 
-    @Override
-    public PolicySnapshot getPolicy() {
+    public RoutingBackend getBackend() {
+        return backend;
+    }
+
+    private PolicySnapshot getPolicy() {
         return coordinator.getPolicy();
-    }
-
-    @Override
-    public boolean hasLease() {
-        return coordinator.hasLease();
-    }
-
-    @Override
-    public boolean isImpaired() {
-        return coordinator.isImpaired();
     }
 
     /** Whether this gateway is so much slower than the others that clients should prefer those. */
@@ -105,7 +106,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
                 .setClusterId(policy.getClusterId())
                 .setGatewayId(hello.getNodeId())
-                .setReady(listener.isReady());
+                .setReady(backend.isReady());
         for (GatewayMember member : policy.getGatewaysList()) {
             int port = grpcPorts.getOrDefault(member.getId(), 0);
             String host = Address.parseAddress(member.getLinkAddress()).host();
@@ -114,23 +115,13 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         return directory.build();
     }
 
-    @Override
-    public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
-        if (duplicate) {
-            coordinator.getQuotas().acquireSpareToken(model.getName(), callback);
-        } else {
-            coordinator.getQuotas().acquireToken(model.getName(), callback);
-        }
-    }
-
-    @Override
-    public void reportDemand(DemandReport report) {
+    private void reportDemand(DemandReport report) {
         leaderLink.send(NodeMessage.newBuilder().setDemandReport(report));
     }
 
-    @Override
+    /** Refuses further requests, and hands this gateway's quota shares to the others. */
     public void startDrain() {
-        coordinator.startDrain();
+        core.startDrain();
     }
 
     @Override
@@ -175,16 +166,15 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
     @Override
     public void close() {
-        coordinator.close();
-        slowDetector.close();
+        backend.close();
+        core.close();
         leaderLink.close();
         mesh.close();
     }
 
     private void onPeerMessage(PeerMessage message) {
-        coordinator.onPeerMessage(message);
+        core.onPeerMessage(message);
         grpcPorts.put(message.getGatewayId(), message.getGrpcPort());
-        slowDetector.onPeerHealth(message.getGatewayId(), message.getHealth());
         if (!message.getHealth().getPreferred()) {
             preferredIncarnations.remove(message.getGatewayId());
         } else if (!Objects.equals(
@@ -203,10 +193,10 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
         return coordinator.isInContact(gatewayId);
     }
 
-    private final class CoordinatorHost implements GatewayCoordinator.Host {
+    private final class CoreHost implements GatewayCore.Host<ByteBuf>, ByteBufPayloads {
         @Override
-        public void sendToLeader(LeaseRequestMessage message) {
-            leaderLink.send(NodeMessage.newBuilder().setLease(message));
+        public void sendToLeader(NodeMessage.Builder message) {
+            leaderLink.send(message);
         }
 
         @Override
@@ -214,31 +204,28 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
             mesh.sendMessage(
                     gatewayId,
                     message.toBuilder()
-                            .setHealth(slowDetector.getHealth())
                             .setGrpcPort(grpcPorts.getOrDefault(hello.getNodeId(), 0))
                             .build());
         }
 
         @Override
-        public void onPolicy(PolicySnapshot policy) {
-            listener.onPolicy(policy);
-            List<GatewayMember> peers = policy.getPolicy().getGatewaysList().stream()
-                    .filter(member -> !member.getId().equals(hello.getNodeId()))
-                    .toList();
+        public void onPolicy(PolicySnapshot policy, List<GatewayMember> peers) {
             mesh.setPeers(peers);
-            slowDetector.setPeerIds(peers.stream().map(GatewayMember::getId).collect(Collectors.toSet()));
         }
 
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
-            listener.onWorkerDirectory(changes);
+            backend.applyDirectory(changes);
         }
-    }
 
-    private final class DetectorHost implements SlowGatewayDetector.Host {
+        @Override
+        public boolean isMissingWorkers() {
+            return backend.isMissingWorkers();
+        }
+
         @Override
         public boolean isReady() {
-            return listener.isReady();
+            return backend.isReady();
         }
 
         @Override
@@ -277,10 +264,7 @@ public final class GatewayCoordination implements Coordination, MeterBinder, Aut
 
         @Override
         public void onLeaderMessage(ControllerMessage message) {
-            coordinator.onLeaderMessage(message);
-            if (message.hasBlockedModels()) {
-                listener.onBlockedModels(message.getBlockedModels());
-            }
+            core.onLeaderMessage(message);
         }
 
         @Override

@@ -7,7 +7,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;

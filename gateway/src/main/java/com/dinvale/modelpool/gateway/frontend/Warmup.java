@@ -3,7 +3,6 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
-import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
@@ -89,16 +88,15 @@ public final class Warmup {
                 .thenRun(onReady);
         try (NodeLoop loop = new NodeLoop("warm-up");
                 IoLoops ioLoops = IoLoops.startLoops(loop, 0, 1)) {
-            RoutingBackend<WarmupPool> backend =
-                    loop.callAndWait(() -> startBackend(new Transport(loop, Security.LOOPBACK), options));
+            WarmupPool pool = loop.callAndWait(() -> new WarmupPool(new Transport(loop, Security.LOOPBACK), options));
             try (Frontend frontend = Frontend.start(
                     new Transport(loop, security, ioLoops),
-                    backend,
+                    pool.getBackend(),
                     new Frontend.Settings(LOOPBACK, LOOPBACK, KeyMode.OPTIONAL, Duration.ZERO),
                     new NodeEndpoints(security, () -> true, registry -> {}))) {
                 warmup.sendTraffic(createSocketFactory(security), frontend);
             } finally {
-                loop.execute(backend::close);
+                loop.execute(pool::close);
             }
         } catch (IOException | Http2Exception | RuntimeException e) {
             LOG.warn("the warm-up ended early, so the first requests may be slow", e);
@@ -108,14 +106,6 @@ public final class Warmup {
         LOG.info(
                 "warmed up with {} results in {} ms", warmup.resultCount, (System.nanoTime() - startNanos) / 1_000_000);
         return warmup.resultCount;
-    }
-
-    private static RoutingBackend<WarmupPool> startBackend(Transport transport, RoutingOptions options) {
-        RoutingBackend<WarmupPool> backend =
-                new RoutingBackend<>(transport, options, listener -> new WarmupPool(transport, listener));
-        backend.getCoordination().announce();
-        backend.markWarmedUp();
-        return backend;
     }
 
     private static SocketFactory createSocketFactory(Security security) {

@@ -28,7 +28,11 @@ import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.quota.TokenCallback;
-import com.dinvale.modelpool.gateway.Coordination;
+import com.dinvale.modelpool.core.routing.Router;
+import com.dinvale.modelpool.core.routing.RouterHost;
+import com.dinvale.modelpool.core.routing.RoutingOptions;
+import com.dinvale.modelpool.gateway.backend.ByteBufPayloads;
+import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -38,10 +42,11 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the rest of a pool during the warm-up: a fixed policy, and workers on loopback that run no model. */
-final class WarmupPool implements Coordination {
+final class WarmupPool implements RouterHost<ByteBuf>, ByteBufPayloads {
     static final String CRITICAL_MODEL = "warm-up-critical";
     static final String SHARED_MODEL = "warm-up-shared";
     /** Its quota refuses nearly every request. */
@@ -53,8 +58,7 @@ final class WarmupPool implements Coordination {
     private static final long SERVICE_NANOS = 1_000_000;
 
     private final Scheduler scheduler;
-    private final Listener listener;
-    private final WorkerDirectory.Builder directory = WorkerDirectory.newBuilder();
+    private final RoutingBackend backend;
     private final ByteBuf outputs;
     private final WarmupQuota quota;
     private final PolicySnapshot policy = new PolicySnapshot(Policy.newBuilder()
@@ -71,8 +75,7 @@ final class WarmupPool implements Coordination {
             .build());
 
     /** The workers' listeners close with the loop of {@code transport}. */
-    WarmupPool(Transport transport, Listener listener) {
-        this.listener = listener;
+    WarmupPool(Transport transport, RoutingOptions options) {
         scheduler = transport.getLoop();
         quota = new WarmupQuota(scheduler, policy);
         List<Tensor> tensors =
@@ -80,6 +83,7 @@ final class WarmupPool implements Coordination {
         ByteBuffer encoded = ByteBuffer.allocate(TensorBatch.getEncodedSize(tensors));
         TensorBatch.encodeTensors(tensors, encoded);
         outputs = Unpooled.wrappedBuffer(encoded.flip());
+        WorkerDirectory.Builder directory = WorkerDirectory.newBuilder();
         for (int index = 0; index < WORKER_COUNT; index++) {
             String workerId = "warm-up-" + index;
             int port = LinkProtocol.createDispatch()
@@ -89,6 +93,11 @@ final class WarmupPool implements Coordination {
                     .setWorkerId(workerId)
                     .setLinkAddress(new Address(Warmup.LOOPBACK.host(), port).toString()));
         }
+        backend =
+                new RoutingBackend(transport, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});
+        backend.getRouter().applyPolicy(policy);
+        backend.applyDirectory(directory.build());
+        backend.markWarmedUp();
     }
 
     private static ModelPolicy.Builder createModel(String name) {
@@ -102,15 +111,13 @@ final class WarmupPool implements Coordination {
                 .setQuotaBurst(1e6);
     }
 
-    /** Gives the backend its policy and its workers. */
-    void announce() {
-        listener.onPolicy(policy);
-        listener.onWorkerDirectory(directory.build());
+    RoutingBackend getBackend() {
+        return backend;
     }
 
-    @Override
-    public PolicySnapshot getPolicy() {
-        return policy;
+    void close() {
+        backend.close();
+        backend.getRouter().close();
     }
 
     @Override
@@ -129,9 +136,6 @@ final class WarmupPool implements Coordination {
 
     @Override
     public void reportDemand(DemandReport report) {}
-
-    @Override
-    public void startDrain() {}
 
     /** Completes every dispatch at once, except that it refuses some as busy. */
     private final class Worker implements LinkListener<GatewayMessage, WorkerMessage> {

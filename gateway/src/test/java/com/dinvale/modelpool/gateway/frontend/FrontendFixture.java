@@ -19,7 +19,7 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.core.routing.CallHandle;
 import com.dinvale.modelpool.core.routing.CallTrace;
 import com.dinvale.modelpool.core.routing.InferenceCall;
-import com.dinvale.modelpool.gateway.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.InferenceBackend;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;

@@ -24,7 +24,7 @@ public final class RoutingContext {
     /** Ticks only in a gateway that has needed it. */
     private @Nullable PauseAwareClock pauseAwareClock;
 
-    private PolicySnapshot policy = PolicySnapshot.NONE;
+    private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private List<String> gatewayIds = List.of();
 
     public RoutingContext(Scheduler scheduler, RandomGenerator random, String gatewayId) {

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.core.routing.health;
+package com.dinvale.modelpool.core.gateway;
 
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.Arrays;

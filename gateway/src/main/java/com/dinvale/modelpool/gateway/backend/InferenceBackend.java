@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.gateway;
+package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
