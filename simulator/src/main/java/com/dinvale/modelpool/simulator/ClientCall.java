@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One request, and the front end that carries it. Most are plain; the others do one unusual thing each. */
 final class ClientCall implements InferenceCall<String> {
+    static final String ENDLESS_INPUT = "endless";
+    static final String CRASHING_INPUT = "crash";
+
     private enum Behaviour {
         PLAIN,
         NAMES_VERSION,
@@ -20,11 +23,14 @@ final class ClientCall implements InferenceCall<String> {
         SHORT_TIMEOUT,
         SLOW_UPLOAD,
         INVALID_TENSORS,
-        CANCELS
+        CANCELS,
+        ENDLESS,
+        CRASHES
     }
 
     private final NodeProcess process;
     private final World world;
+    private final ReplyLedger ledger;
     private final String modelName;
     private final Behaviour behaviour;
     private final long arrivalNanos;
@@ -33,8 +39,9 @@ final class ClientCall implements InferenceCall<String> {
     private long timeoutNanos = Long.MAX_VALUE;
 
     /** {@code model} is null if the gateway's policy lacks {@code modelName}. */
-    ClientCall(NodeProcess process, String modelName, @Nullable ModelPolicy model) {
+    ClientCall(NodeProcess process, ReplyLedger ledger, String modelName, @Nullable ModelPolicy model) {
         this.process = process;
+        this.ledger = ledger;
         this.modelName = modelName;
         world = process.node.world;
         arrivalNanos = process.getNanos();
@@ -79,6 +86,7 @@ final class ClientCall implements InferenceCall<String> {
     @Override
     public void onAdmitted(CallHandle<String> handle) {
         world.checker.recordAdmission(modelName);
+        ledger.admittedCalls.add(this);
         switch (behaviour) {
             case INVALID_TENSORS -> handle.rejectInputs(Failure.createInvalid(Reason.BAD_REQUEST, "invalid tensors"));
             case SLOW_UPLOAD ->
@@ -89,10 +97,13 @@ final class ClientCall implements InferenceCall<String> {
             case CANCELS -> {
                 scheduleSoon(() -> {
                     request.recordCancellation();
+                    ledger.admittedCalls.remove(this);
                     handle.cancel();
                 });
                 handle.submitInputs(request.input);
             }
+            case ENDLESS -> handle.submitInputs(ENDLESS_INPUT);
+            case CRASHES -> handle.submitInputs(CRASHING_INPUT);
             default -> handle.submitInputs(request.input);
         }
     }
@@ -104,6 +115,8 @@ final class ClientCall implements InferenceCall<String> {
     @Override
     public void onResult(String digest, String outputs, CallTrace trace) {
         request.recordResult(digest, outputs);
+        ledger.admittedCalls.remove(this);
+        ledger.resultCount++;
         if (!version.isEmpty() && !version.equals(digest)) {
             throw new ViolationException("P1", request + " for " + version + " has a result from " + digest);
         }
@@ -112,8 +125,10 @@ final class ClientCall implements InferenceCall<String> {
     @Override
     public void onFailure(Failure failure, CallTrace trace) {
         request.recordReply();
+        ledger.admittedCalls.remove(this);
         Outcome outcome = failure.reason().getOutcome();
         if (outcome == Outcome.FALLBACK) {
+            ledger.fallbackCount++;
             request.recordFallback(failure.message());
         } else if (outcome == Outcome.OVERLOAD && trace.attemptCount() > 0) {
             throw new ViolationException("P3", request + " is refused after its dispatch: " + failure.message());

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.simulator;
 
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.*;
 
@@ -24,7 +25,7 @@ final class FaultInjector {
         faultCount++;
         Node node = world.drawChance(0.55) ? world.selectRandom(world.gateways) : world.selectRandom(world.nodes);
         Leader leader = world.log.getLeader();
-        switch (world.random.nextInt(12)) {
+        switch (world.random.nextInt(world.workers.isEmpty() ? 12 : 14)) {
             case 0, 1, 2 -> killNode(node);
             case 3, 4 -> pauseNode(node);
             case 5 -> partitionNodes(List.of(node), world.nodes);
@@ -43,7 +44,9 @@ final class FaultInjector {
                 world.controllers.forEach(Node::killProcess);
                 scheduleRepair(() -> world.controllers.forEach(Node::startProcess));
             }
-            default -> retireGateway(world.selectRandom(world.gateways));
+            case 11 -> retireGateway(world.selectRandom(world.gateways));
+            case 12 -> degradeWorker(world.selectRandom(world.workers));
+            default -> slowDownNode(node);
         }
     }
 
@@ -102,6 +105,21 @@ final class FaultInjector {
             declaredStopped.remove(node);
             node.startProcess();
         }
+    }
+
+    private void degradeWorker(WorkerNode worker) {
+        world.traceEvent(() -> worker.id + " is faulty");
+        worker.faulty = true;
+        scheduleRepair(() -> worker.faulty = false);
+    }
+
+    /** Pauses {@code node} for half of the time. */
+    private void slowDownNode(Node node) {
+        Scheduler.Timer timer = world.time.scheduleRepeating(100 * World.MILLISECOND, () -> {
+            node.setPaused(true);
+            scheduleRepair(50 * World.MILLISECOND, () -> node.setPaused(false));
+        });
+        scheduleRepair(timer::cancel);
     }
 
     private void pauseNode(Node node) {
@@ -174,5 +192,6 @@ final class FaultInjector {
         }
         world.network.lossChance = 0;
         world.network.stallChance = 0;
+        world.unusualRequestChance = 0;
     }
 }

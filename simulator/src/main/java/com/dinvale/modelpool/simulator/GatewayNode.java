@@ -66,10 +66,18 @@ final class GatewayNode extends Node {
                     .getRouter()
                     .startCall(new ClientCall(
                             current.process,
+                            current.ledger,
                             model,
                             current.coordinator.getPolicy().findModel(model))));
         } else {
             requestToken(model, _ -> {});
+        }
+    }
+
+    /** Checks that the router's counters agree with the replies that its callers have got. */
+    void checkCounters() {
+        if (incarnation != null) {
+            incarnation.ledger.checkRouter(id, incarnation.core.getRouter());
         }
     }
 
@@ -109,6 +117,7 @@ final class GatewayNode extends Node {
         private final GatewayCoordinator coordinator;
         private final GatewayCore<String> core;
         private final WorkerLinks workers;
+        private final ReplyLedger ledger = new ReplyLedger();
         private long appliedRevision;
 
         Incarnation(NodeProcess process) {

@@ -54,7 +54,7 @@ final class Operator {
     }
 
     void applyRandomChange() {
-        switch (world.random.nextInt(4)) {
+        switch (world.random.nextInt(world.workers.isEmpty() ? 4 : 5)) {
             case 0 ->
                 changeModel(
                         "set quota",
@@ -67,6 +67,13 @@ final class Operator {
                         "roll out",
                         world.drawChance(0.5) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS),
                         this::approveDigest,
+                        new ArrayList<>(),
+                        _ -> {});
+            case 4 ->
+                changeModel(
+                        "start a canary",
+                        world.drawChance(0.5) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS),
+                        this::startCanary,
                         new ArrayList<>(),
                         _ -> {});
             default ->
@@ -92,6 +99,15 @@ final class Operator {
         String digest = model.getName() + "." + ++digestCount;
         return model.setPreviousDigest(model.getActiveDigest())
                 .setActiveDigest(digest)
+                .clearCanaryDigest()
+                .clearCanaryPercent()
+                .addApproved(ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(WorkerNode.MODEL_BYTES));
+    }
+
+    private ModelPolicy.Builder startCanary(ModelPolicy.Builder model) {
+        String digest = model.getName() + "." + ++digestCount;
+        return model.setCanaryDigest(digest)
+                .setCanaryPercent(30)
                 .addApproved(ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(WorkerNode.MODEL_BYTES));
     }
 

@@ -156,7 +156,7 @@ public final class Simulation {
 
     private void runFaultPhase() {
         world.network.reordering = true;
-        world.unusualRequestChance = 0.2;
+        world.unusualRequestChance = world.selectRandom(List.of(0.0, 0.05, 0.4));
         world.network.lossChance = world.selectRandom(List.of(0.0, 0.01, 0.2));
         world.network.stallChance = world.selectRandom(List.of(0.0, 0.001, 0.02));
         double faultChance = world.selectRandom(List.of(0.05, 0.1, 0.25));
@@ -175,6 +175,7 @@ public final class Simulation {
         timer.cancel();
         world.time.advanceBy(100 * MILLISECOND);
         faults.endFaults();
+        world.gateways.forEach(GatewayNode::checkCounters);
     }
 
     private void checkRecovery() {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
@@ -20,8 +21,21 @@ final class WorkerNode extends Node {
             .setMaxModels(2)
             .build();
 
+    /** What can go wrong with one execution. */
+    private enum Fault {
+        INVALID_INPUT,
+        ERROR,
+        CRASH,
+        SLOW,
+        /** The process also leaves probes unanswered for a while. */
+        STALL
+    }
+
+    /** Whether most executions on this worker have a fault. */
+    boolean faulty;
+
     private final Set<String> cachedDigests = new HashSet<>();
-    private @Nullable Life life;
+    private @Nullable Incarnation incarnation;
 
     WorkerNode(World world, String id) {
         super(world, id);
@@ -29,7 +43,7 @@ final class WorkerNode extends Node {
 
     @Nullable
     WorkerCore<String> getCore() {
-        return life == null ? null : life.core;
+        return incarnation == null ? null : incarnation.core;
     }
 
     void wipeDisk() {
@@ -38,21 +52,21 @@ final class WorkerNode extends Node {
 
     @Override
     void onStarted(NodeProcess started) {
-        life = new Life(started);
+        incarnation = new Incarnation(started);
     }
 
     @Override
     void onKilled() {
-        life = null;
+        incarnation = null;
     }
 
-    private final class Life implements ReplicaHost<String>, Payloads<String>, ControlLink.Listener {
+    private final class Incarnation implements ReplicaHost<String>, Payloads<String>, ControlLink.Listener {
         private final NodeProcess process;
         private final ControlLink link;
         private final WorkerCore<String> core;
         private final Set<ModelProcess> modelProcesses = new LinkedHashSet<>();
 
-        Life(NodeProcess process) {
+        Incarnation(NodeProcess process) {
             this.process = process;
             link = new ControlLink(process, this);
             core = new WorkerCore<>(
@@ -103,6 +117,7 @@ final class WorkerNode extends Node {
             private final Events events;
             private final List<TimedExecution> executions = new ArrayList<>();
             private BitSet exclusiveSlots = new BitSet();
+            private long stalledUntilNanos;
             private boolean stopped;
 
             ModelProcess(String model, String digest, Events events) {
@@ -156,19 +171,38 @@ final class WorkerNode extends Node {
                             id + " executes " + model + " on slot " + slotIndex + ", which is "
                                     + (reserved ? "reserved" : "busy"));
                 }
-                TimedExecution execution = new TimedExecution(process, slotIndex, SERVICE_NANOS, () -> {
-                    executions.removeIf(TimedExecution::hasEnded);
-                    if (!stopped) {
-                        completion.complete(Completed.Status.OK, "", digest + " " + input);
-                    }
-                });
+                Fault fault = world.drawChance(faulty ? 0.7 : world.unusualRequestChance / 8)
+                        ? world.selectRandom(List.of(Fault.values()))
+                        : null;
+                Completed.Status status = switch (fault) {
+                    case INVALID_INPUT -> Completed.Status.INVALID_INPUT;
+                    case ERROR -> Completed.Status.MODEL_FAILED;
+                    case null, default -> Completed.Status.OK;
+                };
+                if (fault == Fault.CRASH || input.equals(ClientCall.CRASHING_INPUT)) {
+                    runUnlessStopped(World.MILLISECOND, () -> events.onFailed(ReplicaFailure.Kind.CRASHED, "injected"));
+                } else if (fault == Fault.STALL) {
+                    stalledUntilNanos = world.getNanos() + world.random.nextLong(2 * World.SECOND);
+                }
+                long serviceNanos = fault == Fault.SLOW || fault == Fault.STALL ? 3 * SERVICE_NANOS : SERVICE_NANOS;
+                TimedExecution execution = new TimedExecution(
+                        process,
+                        slotIndex,
+                        input.equals(ClientCall.ENDLESS_INPUT) ? 100 * World.SECOND : serviceNanos,
+                        () -> {
+                            executions.removeIf(TimedExecution::hasEnded);
+                            if (!stopped) {
+                                completion.complete(
+                                        status, "", status == Completed.Status.OK ? digest + " " + input : null);
+                            }
+                        });
                 executions.add(execution);
                 return execution;
             }
 
             @Override
             public void probe(Runnable onReply) {
-                runUnlessStopped(100_000, onReply);
+                runUnlessStopped(Math.max(100_000, stalledUntilNanos - world.getNanos()), onReply);
             }
 
             @Override

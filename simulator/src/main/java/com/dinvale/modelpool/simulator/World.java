@@ -27,7 +27,7 @@ final class World {
     /** The largest relative error of a clock's rate. */
     double maxDrift;
 
-    /** The chance that a request does something unusual, such as naming a version or cancelling. */
+    /** The chance that a request does something unusual, such as cancelling or crashing its model. */
     double unusualRequestChance;
 
     long eventCount;

@@ -60,9 +60,12 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         return !overdue && !cancelled;
     }
 
-    /** Whether the worker has reported that the attempt runs, and has not fallen behind since. */
-    boolean isComputing() {
-        return isPending() && computedNanos > 0;
+    /** The deadline has passed. That counts against the digest only if the attempt was computing normally. */
+    void recordTimeout() {
+        if (isPending() && computedNanos > 0) {
+            route.statistics.recordTimeout(replica.digest);
+            route.statistics.recordServiceTime(computedNanos);
+        }
     }
 
     boolean isCancelled() {
@@ -94,7 +97,6 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     @Override
     public void onStarted(long waitNanos, long nowNanos) {
         model.gateway.roundTrip.addSample(nowNanos - sentNanos);
-        route.replicas.onAttemptAccepted(target, sentNanos, waitNanos);
         overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
     }
@@ -132,12 +134,17 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
                 : peers.convertToServiceNanos(progress.getCpuNanos());
         // A slow processor looks like a slow request, so a replica that has just been slow gets no credit for CPU time.
         long creditNanos = replica.health.isOnTrial() ? 0 : computedNanos;
-        boolean losing =
-                probedNanos - expectedStartNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
+        // A wait that has ended is no reason for a hedge.
+        long elapsedNanos =
+                progress == null || progress.getWaiting() ? probedNanos - expectedStartNanos : progress.getRunNanos();
+        boolean losing = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
         if (progress != null && progress.getRunNanos() > (losing ? 0 : peers.getLateNanos())) {
             recordLateness(true);
         }
         if (losing) {
+            if (progress != null && progress.getWaiting()) {
+                model.recordStarvation(probedNanos);
+            }
             markOverdue();
             return;
         }
@@ -181,6 +188,8 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         } else if (refused.getCause() == Refused.Cause.NOT_READY || refused.getCause() == Refused.Cause.NOT_APPROVED) {
             // A new replica table or a relayed policy is on its way.
             replica.backOffUntil(nowNanos + THRESHOLDS.reportIntervalNanos());
+        } else if (refused.getCause() == Refused.Cause.EXPIRED) {
+            recordTimeout();
         }
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         endAttempt(
@@ -197,6 +206,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
             recordLateness(serviceNanos + completed.getPreemptedNanos() > replica.health.peers.getLateNanos());
             replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
             model.serviceTime.addSample(serviceNanos);
+            route.statistics.recordServiceTime(serviceNanos);
             model.preemptedTime.addSample(completed.getPreemptedNanos());
             model.responseTime.addSample(nowNanos - sentNanos);
             model.gateway.roundTrip.addSample(

@@ -318,10 +318,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (route.isWaiting(this) && !route.replicas.hasReplica("")) {
             route.loads.onWaitExpired();
         }
-        attempts.stream()
-                .filter(Attempt::isComputing)
-                .findFirst()
-                .ifPresent(attempt -> route.statistics.recordTimeout(attempt.replica.digest));
+        attempts.forEach(Attempt::recordTimeout);
         failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos));
     }
 

@@ -20,6 +20,8 @@ public final class ModelStatistics {
 
     private static final int MAX_LATENCY_SAMPLES = 64;
 
+    private static final int MAX_SERVICE_SAMPLES = 8;
+
     /** What can happen to an attempt, besides its reply. */
     public enum AttemptEvent {
         SENT,
@@ -71,6 +73,7 @@ public final class ModelStatistics {
     private final Map<String, Totals> totalsByDigest = new ConcurrentHashMap<>();
     private final Totals unlistedTotals = new Totals();
     private long ejectionCount;
+    private int intervalExecutionCount;
     private ModelDemand.@Nullable Builder demand;
 
     /** {@code onActive} is told once after each {@link #takeDemand} that there is something to report. */
@@ -137,7 +140,7 @@ public final class ModelStatistics {
         DigestOutcomes.Builder outcomes = getOutcomes(digest);
         outcomes.setResultCount(outcomes.getResultCount() + 1);
         if (model.getPolicy().getApprovedCount() > 1 && outcomes.getLatencyMicrosCount() < MAX_LATENCY_SAMPLES) {
-            outcomes.addLatencyMicros(Math.clamp(latencyNanos / 1000, 0, Integer.MAX_VALUE));
+            outcomes.addLatencyMicros(convertToMicros(latencyNanos));
         }
     }
 
@@ -146,6 +149,23 @@ public final class ModelStatistics {
         getTotals(digest).timeoutCount++;
         DigestOutcomes.Builder outcomes = getOutcomes(digest);
         outcomes.setTimeoutCount(outcomes.getTimeoutCount() + 1);
+    }
+
+    /** Keeps a reservoir sample, so that every execution of the interval has the same chance to be reported. */
+    void recordServiceTime(long serviceNanos) {
+        ModelDemand.Builder current = markActive();
+        if (++intervalExecutionCount <= MAX_SERVICE_SAMPLES) {
+            current.addServiceMicros(convertToMicros(serviceNanos));
+            return;
+        }
+        int index = model.gateway.random.nextInt(intervalExecutionCount);
+        if (index < MAX_SERVICE_SAMPLES) {
+            current.setServiceMicros(index, convertToMicros(serviceNanos));
+        }
+    }
+
+    private static int convertToMicros(long nanos) {
+        return Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
     }
 
     void recordInvalidInput(String digest) {
@@ -191,6 +211,7 @@ public final class ModelStatistics {
     ModelDemand.Builder takeDemand() {
         ModelDemand.Builder taken = markActive();
         demand = null;
+        intervalExecutionCount = 0;
         if (model.getWaitingCount() > 0) {
             markActive();
         }

@@ -136,8 +136,6 @@ public final class WorkerConnection<P> {
                         - statuses.stream()
                                 .mapToInt(ReplicaStatus::getExclusiveSlots)
                                 .sum());
-        double reservedShare =
-                statuses.stream().mapToDouble(ReplicaStatus::getReservedShare).sum();
         List<ModelRoute<P>> previousLoads = loadingRoutes;
         List<ReadyReplica> obsolete = new ArrayList<>(replicas);
         loadingRoutes = new ArrayList<>(0);
@@ -153,9 +151,6 @@ public final class WorkerConnection<P> {
                         route,
                         status,
                         new Replica.Slots(status.getExclusiveSlots(), sharedCount, status.getReservedShare() > 0)));
-                replicas.getLast()
-                        .replica
-                        .setForeignShare((reservedShare - status.getReservedShare()) / Math.max(1, sharedCount));
             } else if (status.getState() != ReplicaState.DRAINING) {
                 route.loads.addLoad();
                 loadingRoutes.add(route);

@@ -142,11 +142,13 @@ final class WorkerSession<P> {
         return heardNanos - sinceNanos <= 0;
     }
 
+    /** The jitter spreads the probes of links that became idle together. */
     private Scheduler.Timer scheduleIdleCheck() {
-        long sinceNanos = context.scheduler.getNanos();
+        long sinceNanos = heardNanos;
         long intervalNanos = Math.max(
                 2 * THRESHOLDS.silenceTimeoutNanos(), workerCount.getAsInt() * THRESHOLDS.idleProbeNanosPerWorker());
-        return context.scheduler.schedule(intervalNanos / 2 + context.random.nextLong(intervalNanos), () -> {
+        long dueNanos = sinceNanos + intervalNanos / 2 + context.random.nextLong(intervalNanos);
+        return context.scheduler.schedule(dueNanos - context.scheduler.getNanos(), () -> {
             if (isSilentSince(sinceNanos)) {
                 startLivenessCheck();
             } else {

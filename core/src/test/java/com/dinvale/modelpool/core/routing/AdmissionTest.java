@@ -6,6 +6,8 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.BlockedModel;
+import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
@@ -14,6 +16,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
@@ -242,5 +245,102 @@ class AdmissionTest {
         pool.clock.advanceBy(5 * SECOND);
 
         assertThat(traffic.getSuccessRatio(2, 4)).isEqualTo(1);
+    }
+
+    @Test
+    void requestThatPreemptionWouldMakeLateIsRefused() {
+        pool.addModel("model", Priority.BULK, 1000);
+        pool.addModel("other", Priority.STANDARD, 1000);
+        VirtualPool.Worker worker = pool.addWorker(1);
+        worker.addReplica("model", 0, 0, () -> 100 * MILLISECOND);
+        worker.addReplica("other", 0, 0, () -> 7 * MILLISECOND);
+        pool.clock.scheduleRepeating(10 * MILLISECOND, () -> pool.sendRequest(1, "other"));
+        pool.clock.advanceBy(10 * MILLISECOND);
+        Request measured = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(SECOND / 2);
+
+        assertThat(measured.trace.serviceNanos()).isEqualTo(100 * MILLISECOND);
+        assertThat(measured.trace.queueNanos()).isGreaterThan(200 * MILLISECOND);
+        assertThat(pool.sendRequest(0, "model", "", 200 * MILLISECOND).getStatus())
+                .isEqualTo("NO_CAPACITY");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NO_ROOM, 25, MODEL_LOADING", "NO_ROOM, 500, DEADLINE", "LOADS_FAIL, 25, MODEL_FAILED"})
+    void requestStopsWaitingWhenTheLeaderCannotLoadItsModel(BlockedModel.Cause cause, long delayMillis, String status) {
+        pool.addModel("model", Priority.STANDARD, 6000);
+        Request waiting = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(delayMillis * MILLISECOND);
+        gateway.router.applyBlockedModels(BlockedModels.newBuilder()
+                .addModels(BlockedModel.newBuilder().setModel("model").setCause(cause))
+                .build());
+
+        assertThat(waiting.getStatus()).isEqualTo(status);
+        assertThat(pool.sendRequest(0, "model").getStatus()).isEqualTo("MODEL_LOADING");
+        pool.clock.advanceBy(3 * SECOND);
+        assertThat(pool.sendRequest(0, "model").getStatus()).isEqualTo("NONE");
+    }
+
+    @Test
+    void modelThatFillsTheGatewayDoesNotShutOutTheOthers() {
+        pool.addModel("model", Priority.BULK, 60_000);
+        pool.addModel("other", Priority.STANDARD, 60_000);
+        gateway.payloadBytes = 1 << 20;
+        List<Request> flood = IntStream.range(0, 400)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+
+        assertThat(flood)
+                .filteredOn(request -> request.getStatus().equals("NONE"))
+                .hasSize(257);
+        assertThat(pool.sendRequest(0, "other").getStatus()).isEqualTo("NONE");
+    }
+
+    /** The backlog of a cold start takes longer to drain than an overload takes to count as sustained. */
+    @Test
+    void popularModelLosesNoRequestWhileItsReplicasLoad() {
+        pool.addModel("model", Priority.STANDARD, 6000);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0, 1, 2, 3);
+        List<VirtualPool.Worker> workers =
+                IntStream.range(0, 10).mapToObj(_ -> pool.addWorker(2)).toList();
+        for (int index = 0; index < workers.size(); index++) {
+            VirtualPool.Worker worker = workers.get(index);
+            long startNanos = index == 0 ? 0 : SECOND / 2;
+            pool.clock.schedule(startNanos, () -> worker.startLoad("model"));
+            pool.clock.schedule(startNanos + 2 * SECOND, () -> {
+                worker.table.clearReplicas();
+                worker.addReplica("model", 0, 0, () -> 20 * MILLISECOND);
+            });
+        }
+        pool.clock.advanceBy(14 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(0, 9)).isEqualTo(1);
+    }
+
+    @Test
+    void fewReplicasNearTheirCapacityRefuseNothing() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        addReplicas(2, 20);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 190, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(61 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(0, 60)).isGreaterThan(0.9999);
+    }
+
+    @Test
+    void requestsThatCanNoLongerFinishAreNotStarted() {
+        pool.addModel("model", Priority.BULK, 2000);
+        addReplicas(8, 200);
+        List<Request> burst = IntStream.range(0, 100)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        pool.clock.advanceBy(50 * MILLISECOND);
+        pool.workers.subList(0, 6).forEach(VirtualPool.Worker::kill);
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(burst.stream()
+                        .filter(request -> !request.hasResult() && request.lastStartNanos > SECOND)
+                        .count())
+                .isZero();
     }
 }

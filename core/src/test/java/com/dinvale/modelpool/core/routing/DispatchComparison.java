@@ -124,7 +124,7 @@ public final class DispatchComparison {
     }
 
     /** Log-normal with the mean {@code meanMillis}. */
-    private static LongSupplier createServiceTimes(VirtualPool pool, double meanMillis, double sigma) {
+    static LongSupplier createServiceTimes(VirtualPool pool, double meanMillis, double sigma) {
         return () ->
                 (long) (meanMillis * MILLISECOND * Math.exp(sigma * pool.random.nextGaussian() - sigma * sigma / 2));
     }

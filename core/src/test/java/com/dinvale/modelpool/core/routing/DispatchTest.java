@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.core.capacity.ReserveGoal;
-import com.dinvale.modelpool.core.capacity.ReservePlan;
-import com.dinvale.modelpool.core.capacity.ReservePlanner;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,30 +108,42 @@ class DispatchTest {
         assertThat(canary.executionCount).isBetween(20, traffic.requests.size() / 10);
     }
 
-    /** No slot is shared, so the reserve stands alone, as the plan assumes. */
-    @ParameterizedTest
-    @CsvSource({"3000, 180, 300", "3000, 40, 300", "3000, 45, 3000", "300, 60, 300", "300, 180, 300", "30, 100, 300"})
-    void plannedReserveHoldsItsBudget(double rate, long budgetMillis, long roundTripMicros) {
-        ReserveGoal goal = new ReserveGoal(
-                rate,
-                30 * MILLISECOND,
-                30 * MILLISECOND,
-                budgetMillis * MILLISECOND,
-                0.1,
-                1,
-                roundTripMicros * 1000,
-                0.95);
-        ReservePlan plan = ReservePlanner.planReserve(goal);
-        pool.oneWayNanos = () -> roundTripMicros * 500;
+    @Test
+    void manyGatewaysRarelyCollideWhenTheyOverflow() {
+        DispatchComparison.Workload workload = new DispatchComparison.Workload();
+        workload.scale = 0.5;
+        workload.roundTripMillis = 6;
+        workload.burstSize = 3;
+        workload.gatewayIndexes = IntStream.range(0, 40).toArray();
+        DispatchComparison.Run run = DispatchComparison.runWorkload(workload, 1);
+
+        assertThat(run.getAttemptsPerRequest(ModelStatistics.AttemptEvent.SENT)).isLessThan(1.3);
+    }
+
+    @Test
+    void refusalTellsThatEverySlotOfTheReplicaIsBusy() {
         pool.addModel("model", Priority.CRITICAL, 180);
-        for (int index = 0; index < plan.survivingSlots(); index++) {
-            pool.addWorker(1).addReplica("model", 1, 0, () -> 30 * MILLISECOND);
+        IntStream.range(0, 4).forEach(_ -> pool.addWorker(16).addReplica("model", 16, 0, () -> 30 * MILLISECOND));
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 1900, 8, 0, 1, 2, 3);
+        pool.clock.advanceBy(6 * SECOND);
+
+        assertThat((double) pool.countAttempts("model", ModelStatistics.AttemptEvent.SENT) / traffic.requests.size())
+                .isLessThan(3.7);
+    }
+
+    @Test
+    void modelWithinItsReserveIsServedAlthoughItsOtherReplicasAreOutranked() {
+        pool.addModel("busy", Priority.STANDARD, 2000);
+        pool.addModel("bulk", Priority.BULK, 1000);
+        for (int index = 0; index < 30; index++) {
+            VirtualPool.Worker worker = pool.addWorker(2);
+            worker.addReplica("busy", 0, 0, () -> 100 * MILLISECOND);
+            worker.addReplica("bulk", 0, index == 0 ? 1 : 0, () -> 5 * MILLISECOND);
         }
-        int endSecond = (int) (30_000 / rate);
+        new VirtualTraffic(pool, "busy", 900, 1, 0, 1, 2, 3);
+        VirtualTraffic bulk = new VirtualTraffic(pool, "bulk", 180, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(20 * SECOND);
 
-        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
-        pool.clock.advanceBy((endSecond + 1) * SECOND);
-
-        assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
+        assertThat(bulk.getSuccessRatio(0.1, 19)).isEqualTo(1);
     }
 }

@@ -78,6 +78,8 @@ class HedgingTest {
         IntStream.range(0, 40)
                 .forEach(index -> pool.addWorker(1)
                         .addReplica("model", 1, 0, () -> (pool.random.nextInt(100) < 30 ? 120 : 15) * MILLISECOND));
+        // A probe has to wait for the processor that computes the request.
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = 3 * MILLISECOND);
         pool.clock.advanceBy(MILLISECOND);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 400, 1, 0, 1);
         pool.clock.advanceBy(3 * SECOND);
@@ -172,5 +174,39 @@ class HedgingTest {
         assertThat(requests.stream().mapToInt(request -> request.executionCount).sum())
                 .isLessThan((int) (requests.size() * (1 + THRESHOLDS.retryRatio()))
                         + 2 * (THRESHOLDS.minRetryBurst() + 3 * THRESHOLDS.minRetryRate()));
+    }
+
+    @Test
+    void pauseOfTheGatewayCausesNoHedge() {
+        startReceipts().rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.oneWayNanos = () -> 2 * MILLISECOND;
+        IntStream.range(0, 100).forEach(_ -> {
+            pool.sendRequest(0, "model");
+            pool.clock.advanceBy(50 * MILLISECOND);
+        });
+        long hedgedCount = pool.countAttempts("model", AttemptEvent.HEDGED);
+        pool.oneWayNanos = () -> 10 * MILLISECOND;
+        Request request = pool.sendRequest(0, "model");
+        pool.gateways.getFirst().setPaused(true);
+        pool.clock.advanceBy(80 * MILLISECOND);
+        pool.gateways.getFirst().setPaused(false);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.hasResult()).isTrue();
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED)).isEqualTo(hedgedCount);
+    }
+
+    @Test
+    void largeInputsGetTimeForTheirTransfer() {
+        startReceipts().rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.gateways.getFirst().payloadBytes = 2 << 20;
+        pool.oneWayNanos = () -> 10 * MILLISECOND;
+        Request request = pool.sendRequest(0, "model");
+        pool.oneWayNanos = () -> 150_000;
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.trace.attemptCount()).isEqualTo(1);
     }
 }

@@ -75,6 +75,20 @@ class TerminalReplyTest {
     }
 
     @Test
+    void attemptThatReachesItsWorkerTooLateToFinishNeverStarts() {
+        ModelProcess process = startModel(200);
+        pool.sendRequest(0, "model");
+        pool.clock.advanceBy(210 * MILLISECOND);
+        pool.workers.getFirst().setPaused(true);
+        pool.sendRequest(0, "model");
+        pool.clock.advanceBy(900 * MILLISECOND);
+        pool.workers.getFirst().setPaused(false);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(process.executionCount).isEqualTo(1);
+    }
+
+    @Test
     void cancellationReachesTheWorkerQueue() {
         startModel(20);
         pool.sendRequest(0, "model");
@@ -224,5 +238,44 @@ class TerminalReplyTest {
             assertThat(request.executionCount).isBetween(0, refused ? 0 : THRESHOLDS.maxExecutions());
             assertThat(request.lastStartNanos).isLessThan(request.arrivalNanos + deadlineNanos);
         });
+    }
+
+    @Test
+    void traceNamesTheWorkerTheAttemptsAndTheTimes() {
+        startModel(20).status = Completed.Status.MODEL_FAILED;
+        Request request = pool.sendRequest(0, "model");
+        pool.addWorker(1).addReplica("model", 0, 0, () -> 25 * MILLISECOND);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.trace).isEqualTo(new CallTrace("worker-1", 2, 0, 25 * MILLISECOND));
+    }
+
+    @Test
+    void reportHasABoundedSampleOfTheServiceTimes() {
+        startModel(1);
+        IntStream.range(0, 20).forEach(_ -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(pool.gateways.getFirst().reports.getFirst().getModels(0).getServiceMicrosList())
+                .hasSize(8)
+                .containsOnly(1000);
+    }
+
+    @Test
+    void requestThatComputesUntilItsDeadlineCountsAgainstItsDigest() {
+        startModel(20);
+        Request request = pool.sendRequest(0, "model");
+        request.serviceNanos = 5 * SECOND;
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(request.getStatus()).isEqualTo("DEADLINE");
+        assertThat(pool.gateways
+                        .getFirst()
+                        .reports
+                        .getLast()
+                        .getModels(0)
+                        .getDigests(0)
+                        .getTimeoutCount())
+                .isEqualTo(1);
     }
 }

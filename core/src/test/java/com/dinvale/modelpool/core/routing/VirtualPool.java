@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DemandReport;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,13 @@ final class VirtualPool {
         return request;
     }
 
+    Request sendCrashingRequest(int gatewayIndex, String model) {
+        Request request = new Request(model, "", Long.MAX_VALUE);
+        request.crashes = true;
+        gateways.get(gatewayIndex).router.startCall(request);
+        return request;
+    }
+
     long countAttempts(String model, ModelStatistics.AttemptEvent event) {
         return gateways.stream()
                 .mapToLong(gateway -> gateway.getSummary(model).statistics().getAttemptCount(event))
@@ -118,6 +127,14 @@ final class VirtualPool {
         int executionCount;
         int releaseCount;
         long lastStartNanos;
+
+        /** If positive, it replaces the model's service time. */
+        long serviceNanos;
+
+        /** All such requests have equal inputs. */
+        boolean crashes;
+
+        CallTrace trace = CallTrace.NONE;
 
         Request(String model, String version, long timeoutNanos) {
             this.model = model;
@@ -161,7 +178,8 @@ final class VirtualPool {
         }
 
         @Override
-        public void onResult(String resultDigest, Request outputs, CallTrace trace) {
+        public void onResult(String resultDigest, Request outputs, CallTrace replyTrace) {
+            trace = replyTrace;
             if (!equals(outputs)) {
                 throw new AssertionError("the result belongs to another request");
             }
@@ -170,7 +188,8 @@ final class VirtualPool {
         }
 
         @Override
-        public void onFailure(Failure reply, CallTrace trace) {
+        public void onFailure(Failure reply, CallTrace replyTrace) {
+            trace = replyTrace;
             failure = reply;
             recordReply();
         }
@@ -181,18 +200,42 @@ final class VirtualPool {
         }
     }
 
-    final class Gateway implements RouterHost<Request> {
+    final class Gateway extends Pausable implements RouterHost<Request> {
         final Router<Request> router;
         final List<DemandReport> reports = new ArrayList<>();
         boolean leased = true;
         boolean impaired;
         boolean tokenAvailable = true;
+        int payloadBytes = 2048;
 
         /** This model's requests are admitted beyond the gateway's share of its quota. */
         String overdrawnModel = "";
 
         Gateway(RoutingOptions options) {
-            router = new Router<>(clock, random.split(), this, options);
+            router = new Router<>(new PausableScheduler(), random.split(), this, options);
+        }
+
+        private final class PausableScheduler implements Scheduler {
+            @Override
+            public long getNanos() {
+                return clock.getNanos();
+            }
+
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                AtomicBoolean cancelled = new AtomicBoolean();
+                Timer timer = clock.schedule(
+                        delayNanos,
+                        () -> runTask(() -> {
+                            if (!cancelled.get()) {
+                                task.run();
+                            }
+                        }));
+                return () -> {
+                    cancelled.set(true);
+                    timer.cancel();
+                };
+            }
         }
 
         ModelSummary getSummary(String model) {
@@ -230,7 +273,12 @@ final class VirtualPool {
 
         @Override
         public int getPayloadBytes(Request payload) {
-            return 2048;
+            return payloadBytes;
+        }
+
+        @Override
+        public long computeChecksum(Request payload) {
+            return payload.crashes ? 1 : 0;
         }
 
         @Override
@@ -310,6 +358,12 @@ final class VirtualPool {
                     .setServiceNanos(warmUpNanos));
             publishTable();
             processes.add(process);
+            process.restart = () -> {
+                slots.removeReplica(replica, "the process exited");
+                table.clearReplicas();
+                publishTable();
+                addReplica(model, digest, exclusiveSlots, share, serviceNanos);
+            };
             return process;
         }
 
@@ -344,6 +398,15 @@ final class VirtualPool {
         Completed.Status status = Completed.Status.OK;
         int executionCount;
         int sharedExecutionCount;
+        long probeNanos = 100_000;
+
+        /** Multiplies the service times. */
+        double slowdown = 1;
+
+        /** The part of a request's time on a slot that it receives as CPU time. */
+        double cpuShare = 1;
+
+        private Runnable restart = () -> {};
         private BitSet exclusiveSlots = new BitSet();
 
         ModelProcess(Worker worker, LongSupplier serviceNanos) {
@@ -357,13 +420,39 @@ final class VirtualPool {
             sharedExecutionCount += exclusiveSlots.get(slotIndex) ? 0 : 1;
             input.executionCount++;
             input.lastStartNanos = clock.getNanos();
-            boolean succeeds = status == Completed.Status.OK;
-            Runnable reply = () -> completion.complete(status, succeeds ? "" : "injected", succeeds ? input : null);
-            return new TimedExecution(
+            if (input.crashes) {
+                clock.schedule(MILLISECOND, restart);
+            }
+            Completed.Status outcome = status;
+            boolean succeeds = outcome == Completed.Status.OK;
+            long nanos = input.serviceNanos > 0 ? input.serviceNanos : serviceNanos.getAsLong();
+            TimedExecution timed = new TimedExecution(
                     clock,
                     slotIndex,
-                    succeeds ? serviceNanos.getAsLong() : 100_000,
-                    () -> runTask(() -> worker.runTask(reply)));
+                    succeeds ? (long) (slowdown * nanos) : 100_000,
+                    () -> sendReply(
+                            () -> completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null)));
+            return new Execution() {
+                @Override
+                public void suspend() {
+                    timed.suspend();
+                }
+
+                @Override
+                public void resume(int nextSlotIndex) {
+                    timed.resume(nextSlotIndex);
+                }
+
+                @Override
+                public void cancel() {
+                    timed.cancel();
+                }
+
+                @Override
+                public long getCpuNanos() {
+                    return (long) (cpuShare * timed.getCpuNanos());
+                }
+            };
         }
 
         @Override
@@ -373,11 +462,11 @@ final class VirtualPool {
 
         @Override
         public void probe(Runnable onReply) {
-            scheduleReply(100_000, onReply);
+            clock.schedule(probeNanos, () -> sendReply(onReply));
         }
 
-        private void scheduleReply(long delayNanos, Runnable reply) {
-            clock.schedule(delayNanos, () -> runTask(() -> worker.runTask(reply)));
+        private void sendReply(Runnable reply) {
+            runTask(() -> worker.runTask(reply));
         }
     }
 
@@ -407,7 +496,7 @@ final class VirtualPool {
             Request empty = new Request("", "", 0);
             session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
                 countMessage(message.getBodyCase());
-                opened.onMessage(message, payload != null ? payload : empty);
+                gateway.runTask(() -> opened.onMessage(message, payload != null ? payload : empty));
             })));
         }
 

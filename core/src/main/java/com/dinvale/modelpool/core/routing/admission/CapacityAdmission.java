@@ -35,7 +35,6 @@ public final class CapacityAdmission {
 
     private boolean overloaded;
     private long lastRefusalNanos;
-    private long lastArrivalNanos;
     private long measuredNanos;
     private long congestedNanos;
 
@@ -143,15 +142,12 @@ public final class CapacityAdmission {
             overloaded = false;
             backedUp = false;
         }
-        // After a gap in the arrivals, nothing is known about the time between them.
-        boolean gap = nowNanos - lastArrivalNanos > intervalNanos;
-        lastArrivalNanos = nowNanos;
         if (shallow) {
             backedUp = false;
         } else if (expectsCapacity(nowNanos)) {
             startInterval(nowNanos);
             overloaded = false;
-        } else if (!backedUp || gap) {
+        } else if (!backedUp) {
             startInterval(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
             if (model.getWaitingCount() < initialWaitingCount - initialWaitingCount / 8) {

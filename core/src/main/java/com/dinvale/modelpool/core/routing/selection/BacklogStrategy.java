@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing.selection;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.DispatchMode;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * gateway thus refills the slots that it has just vacated, and the gateways divide the pool without communicating.
  */
 final class BacklogStrategy implements DispatchStrategy {
-    private static final double MAX_FOREIGN_SHARE = 0.7;
+    private static final int MAX_REFUSALS = 3;
 
     private final ModelContext model;
     private final IndexedSet<Replica> replicas = new IndexedSet<>();
@@ -51,19 +52,27 @@ final class BacklogStrategy implements DispatchStrategy {
 
     @Override
     public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
-        if (criteria.getExecutionCount() > 1) {
-            // A second execution has less time left, so it goes where the model's share is guaranteed.
+        if (model.isStarved(nowNanos)) {
+            // A backlog does not show the requests of other models that will arrive and go first.
             Target reserved = sampleReplicas(reservedReplicas, criteria, nowNanos, model.gateway.random);
             if (reserved != null && !reserved.replica().health.isSuspect() && reserved.isShallow(replicas.size())) {
                 return reserved;
             }
         }
         Target best = selectFirst(idleReplicas.reversed(), criteria, nowNanos);
-        if (best != null && best.isIdle()) {
-            return best;
+        if (best == null || !best.isIdle()) {
+            best = Target.selectBetter(selectFirst(shallowReplicas.reversed(), criteria, nowNanos), best);
+            best = Target.selectBetter(sampleReplicas(replicas, criteria, nowNanos, model.gateway.random), best);
         }
-        best = Target.selectBetter(selectFirst(shallowReplicas.reversed(), criteria, nowNanos), best);
-        return Target.selectBetter(sampleReplicas(replicas, criteria, nowNanos, model.gateway.random), best);
+        // The belief that a slot is idle may be stale. A refusal costs a round trip, but a wrong belief a service time.
+        if (best != null
+                && best.isIdle()
+                && model.getPolicy().getPriority() != Priority.BULK
+                && criteria.getRefusalCount() < MAX_REFUSALS) {
+            return new Target(
+                    best.replica(), DispatchMode.START_ANY, 0, 0, 2 * model.gateway.roundTrip.getMeanNanos(), 0);
+        }
+        return best;
     }
 
     private @Nullable Target selectFirst(SequencedSet<Replica> candidates, ReplicaCriteria criteria, long nowNanos) {
@@ -90,10 +99,6 @@ final class BacklogStrategy implements DispatchStrategy {
         int position =
                 Math.max(0, replica.getInFlightCount() + estimateForeignCount(replica, nowNanos) + 1 - slotCount);
         long waitNanos = position * model.getExecutionNanos() / slotCount + replica.getPenaltyNanos();
-        // Requests within another model's reserve keep going first, which a backlog does not show.
-        if (!replica.slots.reserved() && replica.getForeignShare() > MAX_FOREIGN_SHARE) {
-            waitNanos += model.getToleranceNanos();
-        }
         return new Target(replica, DispatchMode.QUEUE, position, waitNanos, 0, 0);
     }
 
@@ -110,7 +115,7 @@ final class BacklogStrategy implements DispatchStrategy {
     }
 
     @Override
-    public void onAttemptPlaced(Target target, long startNanos, long nowNanos) {
+    public void onAttemptSent(Target target, long nowNanos) {
         onAttemptEnded(target, SlotReport.NONE, nowNanos);
     }
 

@@ -19,8 +19,8 @@ interface DispatchStrategy {
     @Nullable
     Target evaluateReplica(Replica replica, ReplicaCriteria criteria, long nowNanos);
 
-    /** The replica's counters include the attempt, which is expected to start at {@code startNanos}. May be repeated. */
-    void onAttemptPlaced(Target target, long startNanos, long nowNanos);
+    /** The replica's counters include the attempt. */
+    void onAttemptSent(Target target, long nowNanos);
 
     /** The replica's counters no longer include the attempt. The replica may have been removed. */
     void onAttemptEnded(Target target, SlotReport report, long nowNanos);

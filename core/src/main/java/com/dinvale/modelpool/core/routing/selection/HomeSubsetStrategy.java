@@ -108,8 +108,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         // Finding an idle slot takes 1 / (1 - refusalRate) tries, of which the last is not wasted.
         double refusalRate = Math.min(idle.refusalRate, 0.9);
         long searchNanos = (long) ((double) roundTripNanos * refusalRate / (1 - refusalRate));
-        // A queued attempt also inherits the variation of the service time ahead of it.
-        long queueNanos = queued.waitNanos() + model.serviceTime.getExcessNanos() / 4;
+        long queueNanos = queued.waitNanos();
         return queueNanos <= searchNanos + idle.replica.getPenaltyNanos() || !searching
                 ? queued
                 : createTarget(idle, 0, Math.min(queueNanos, roundTripNanos + searchNanos));
@@ -147,11 +146,9 @@ final class HomeSubsetStrategy implements DispatchStrategy {
             return null;
         }
         long roundTripNanos = gateway.roundTrip.getMeanNanos();
-        long waitNanos = Math.max(0, slot.freeNanos - nowNanos);
-        if (slot.isOwn()) {
-            // An attempt that is late is expected to take as long again as it is late.
-            waitNanos = Math.max(1, Math.max(waitNanos, nowNanos - slot.freeNanos - roundTripNanos));
-        }
+        // An attempt that is late is expected to take as long again as it is late.
+        long minWaitNanos = slot.isOwn() ? Math.max(1, nowNanos - slot.freeNanos - roundTripNanos) : 0;
+        long waitNanos = Math.max(minWaitNanos, slot.freeNanos - nowNanos);
         // Once every slot has a queue, searching for a shorter one would only multiply the attempts.
         long serviceNanos = model.serviceTime.getMeanNanos();
         return createTarget(
@@ -172,33 +169,25 @@ final class HomeSubsetStrategy implements DispatchStrategy {
     }
 
     @Override
-    public void onAttemptPlaced(Target target, long startNanos, long nowNanos) {
-        List<Slot> slots = getSlots(target.replica());
-        if (!slots.isEmpty()) {
-            insertSlot(slots.get(target.slotIndex()), startNanos + model.serviceTime.getMeanNanos(), nowNanos);
-        }
+    public void onAttemptSent(Target target, long nowNanos) {
+        Slot slot = getSlots(target.replica()).get(target.slotIndex());
+        insertSlot(slot, nowNanos + target.waitNanos() + model.serviceTime.getMeanNanos(), nowNanos);
     }
 
     @Override
     public void onAttemptEnded(Target target, SlotReport report, long nowNanos) {
-        // A free time is when to send an attempt so that it arrives as the slot becomes free.
-        long roundTripNanos = gateway.roundTrip.getMeanNanos();
-        long freeNanos =
-                nowNanos + report.freeInNanos() - (report.freeInNanos() > 2 * roundTripNanos ? roundTripNanos : 0);
+        long freeNanos = nowNanos + report.freeInNanos();
         for (Slot slot : getSlots(target.replica())) {
-            if (slot.index == target.slotIndex()) {
+            boolean used = slot.index == target.slotIndex();
+            if (used && slot.tier != HOME_TIER && target.queuePosition() == 0) {
                 slot.detach();
-                if (slot.tier != HOME_TIER && target.queuePosition() == 0) {
-                    slot.refusalRate += LEARNING_RATE * ((report.refusedBusy() ? 1 : 0) - slot.refusalRate);
-                }
-                insertSlot(
-                        slot,
-                        slot.isOwn() && !report.refusedBusy() && slot.freeNanos - freeNanos > 0
-                                ? slot.freeNanos
-                                : freeNanos,
-                        nowNanos);
-            } else if (report.freeInNanos() > 0 && slot.freeNanos - freeNanos < 0) {
+                slot.refusalRate += LEARNING_RATE * ((report.refusedBusy() ? 1 : 0) - slot.refusalRate);
+            }
+            if (used && (!slot.isOwn() || report.refusedBusy())) {
                 insertSlot(slot, freeNanos, nowNanos);
+            } else if (used || (report.freeInNanos() > 0 && slot.freeNanos - freeNanos < 0)) {
+                // None of the replica's slots is free sooner.
+                insertSlot(slot, slot.freeNanos - freeNanos > 0 ? slot.freeNanos : freeNanos, nowNanos);
             }
         }
     }

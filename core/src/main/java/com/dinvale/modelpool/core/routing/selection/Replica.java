@@ -23,7 +23,6 @@ public final class Replica {
 
     private int inFlightCount;
     private long backoffEndNanos;
-    private double foreignShare;
 
     public Replica(ModelContext model, String workerId, String digest, Slots slots, ReplicaHealth health) {
         this.model = model;
@@ -42,15 +41,6 @@ public final class Replica {
     /** No attempt is sent here before {@code endNanos}. */
     public void backOffUntil(long endNanos) {
         backoffEndNanos = endNanos;
-    }
-
-    /** Sets the part of the worker's shared slots, from 0 to 1, that other models have reserved. */
-    public void setForeignShare(double share) {
-        foreignShare = share;
-    }
-
-    double getForeignShare() {
-        return foreignShare;
     }
 
     boolean isBackingOff(long nowNanos) {

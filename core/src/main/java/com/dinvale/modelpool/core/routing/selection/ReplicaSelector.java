@@ -159,15 +159,7 @@ public final class ReplicaSelector {
     public void onAttemptSent(Target target, ReplicaCriteria criteria, long nowNanos) {
         criteria.getUsedWorkerIds().add(target.replica().workerId);
         target.replica().addAttemptCount(target.slotIndex(), 1);
-        getStrategy(target.replica().digest).onAttemptPlaced(target, nowNanos + target.waitNanos(), nowNanos);
-    }
-
-    /** The worker expects to start the attempt of {@code sentNanos} after {@code waitNanos}. */
-    public void onAttemptAccepted(Target target, long sentNanos, long waitNanos) {
-        if (waitNanos != target.waitNanos() && target.replica().getAttemptCount(target.slotIndex()) == 1) {
-            getStrategy(target.replica().digest)
-                    .onAttemptPlaced(target, sentNanos + waitNanos, model.gateway.scheduler.getNanos());
-        }
+        getStrategy(target.replica().digest).onAttemptSent(target, nowNanos);
     }
 
     public void onAttemptEnded(Target target, ReplicaCriteria criteria, SlotReport report, long nowNanos) {

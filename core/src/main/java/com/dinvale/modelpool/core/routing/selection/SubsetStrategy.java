@@ -108,8 +108,8 @@ final class SubsetStrategy implements DispatchStrategy {
     }
 
     @Override
-    public void onAttemptPlaced(Target target, long startNanos, long nowNanos) {
-        delegate.onAttemptPlaced(target, startNanos, nowNanos);
+    public void onAttemptSent(Target target, long nowNanos) {
+        delegate.onAttemptSent(target, nowNanos);
     }
 
     @Override

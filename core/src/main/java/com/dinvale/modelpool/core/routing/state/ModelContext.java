@@ -24,12 +24,14 @@ public final class ModelContext {
     private final IntSupplier waitingCount;
     private ModelPolicy policy;
     private int inFlightCount;
+    private long starvedUntilNanos;
 
     public ModelContext(RoutingContext gateway, ModelPolicy policy, IntSupplier waitingCount) {
         this.gateway = gateway;
         this.policy = policy;
         this.waitingCount = waitingCount;
         name = policy.getName();
+        starvedUntilNanos = gateway.scheduler.getNanos();
     }
 
     public ModelPolicy getPolicy() {
@@ -60,6 +62,15 @@ public final class ModelContext {
 
     public void addInFlightCount(int change) {
         inFlightCount += change;
+    }
+
+    /** An attempt has lost its whole tolerance to other models that outrank this one. */
+    public void recordStarvation(long nowNanos) {
+        starvedUntilNanos = nowNanos + THRESHOLDS.firstAvoidanceNanos();
+    }
+
+    public boolean isStarved(long nowNanos) {
+        return starvedUntilNanos - nowNanos > 0;
     }
 
     /** Returns the mean time from an attempt's start to its end, preemption included; 0 if it is unknown. */

@@ -1,0 +1,105 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests that never end, or that crash the model. */
+class PoisonRequestTest {
+    private final VirtualPool pool = new VirtualPool(4, true, 1);
+
+    /** Returns after 2 s of traffic that keeps half of the slots busy. No slot is shared. */
+    private VirtualTraffic startReceipts(int replicaCount) {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        IntStream.range(0, replicaCount)
+                .forEach(_ -> pool.addWorker(1).addReplica("model", 1, 0, () -> 20 * MILLISECOND));
+        pool.clock.advanceBy(MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 15 * replicaCount, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(2 * SECOND);
+        return traffic;
+    }
+
+    private Request sendEndlessRequest(int gatewayIndex) {
+        Request request = pool.sendRequest(gatewayIndex, "model");
+        request.serviceNanos = 1000 * SECOND;
+        return request;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 200", "10, 50", "10, 0"})
+    void endlessRequestSentTenTimesMakesNoOtherLate(int replicaCount, long intervalMillis) {
+        VirtualTraffic traffic = startReceipts(replicaCount);
+        List<Request> endless = new ArrayList<>();
+        for (int count = 0; count < 10; count++) {
+            endless.add(sendEndlessRequest(count % 4));
+            pool.clock.advanceBy(intervalMillis * MILLISECOND);
+        }
+        pool.clock.advanceBy(2 * SECOND);
+
+        assertThat(endless).allMatch(request -> request.getStatus().equals("DEADLINE") && request.executionCount <= 2);
+        assertThat(traffic.selectRequests(0, 3.8))
+                .extracting(Request::getStatus)
+                .containsOnly("OK");
+    }
+
+    @Test
+    void longRequestsMayTakeEverySlotThatNoOtherNeeds() {
+        startReceipts(4).rate = 0;
+        pool.clock.advanceBy(SECOND);
+        List<Request> requests = IntStream.range(0, 4)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        requests.forEach(request -> request.serviceNanos = 150 * MILLISECOND);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(requests).allMatch(request -> request.hasResult() && request.executionCount == 1);
+    }
+
+    @Test
+    void requestThatKeepsItsReplicasFromAnsweringHoldsAtMostTwoSlots() {
+        startReceipts(8).rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = SECOND);
+        Request request = sendEndlessRequest(0);
+        int maxBusyCount = 0;
+        for (int millis = 0; millis < 200; millis++) {
+            pool.clock.advanceBy(MILLISECOND);
+            maxBusyCount = Math.max(
+                    maxBusyCount,
+                    pool.workers.stream()
+                            .mapToInt(worker -> worker.slots.countBusySlots())
+                            .sum());
+        }
+
+        assertThat(request.executionCount).isGreaterThan(2);
+        assertThat(maxBusyCount).isEqualTo(2);
+    }
+
+    @Test
+    void inputThatHasCrashedTwoReplicasIsNotRunAgainForAMinute() {
+        VirtualTraffic traffic = startReceipts(10);
+        List<Request> retries = new ArrayList<>();
+        for (int count = 0; count < 10; count++) {
+            retries.add(pool.sendCrashingRequest(0, "model"));
+            pool.clock.advanceBy(SECOND);
+        }
+        pool.clock.advanceBy(55 * SECOND);
+        Request later = pool.sendCrashingRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(retries).extracting(Request::getStatus).containsOnly("MODEL_FAILED");
+        assertThat(retries.stream().mapToInt(request -> request.executionCount).sum())
+                .isEqualTo(2);
+        assertThat(traffic.getSuccessRatio(0, 60)).isEqualTo(1);
+        assertThat(later.executionCount).isEqualTo(2);
+    }
+}
