@@ -1,6 +1,9 @@
 package com.dinvale.modelpool.core.lease;
 
-import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseGrant;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +12,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway's permission to serve under the policy that it has applied. The leader renews it, or a majority of the
  * registered gateways do. It runs from a time at which this gateway had not yet heard the answer.
+ *
+ * <p>Any other event leaves the state as it is.
+ *
+ * <pre>
+ * State         Event                                                        Next state
+ * RECOVERING    a peer with a lease confirms, and that makes no majority     EXPIRED, or UNREGISTERED if not listed
+ * RECOVERING    a grant; a majority confirms                                 HELD, or UNREGISTERED if not listed
+ * UNREGISTERED  a policy lists this gateway                                  HELD, or EXPIRED without a current renewal
+ * EXPIRED       a grant; a majority confirms                                 HELD
+ * EXPIRED, HELD a policy omits it, moves it or declares it stopped           UNREGISTERED
+ * HELD          LEASE_NANOS pass after the last renewal                      EXPIRED
+ * HELD          a policy's new members lack a majority, and no grant holds   EXPIRED
+ * </pre>
+ *
+ * <p>A grant counts once its revision is applied. A confirmation counts if the peer is not RECOVERING and knows no newer
+ * revision; this gateway counts toward a majority unless it is RECOVERING itself.
  */
 final class ApprovalLease {
+    enum State {
+        /** The process may have forgotten a fenced revision, so it neither serves nor confirms the leases of others. */
+        RECOVERING,
+        /** The applied policy does not list this gateway at its address, so no fence would wait for it. */
+        UNREGISTERED,
+        EXPIRED,
+        /** The only state in which the gateway serves. */
+        HELD
+    }
+
     private final GatewayMember self;
     private final Map<String, Peer> peers;
     private List<GatewayMember> members = List.of();
@@ -27,8 +56,19 @@ final class ApprovalLease {
         this.peers = peers;
     }
 
+    /** Time alone ends a lease, so the state is derived when it is read: a timer could be late. */
+    State getState(long nowNanos) {
+        if (!caughtUp) {
+            return State.RECOVERING;
+        }
+        if (!registered) {
+            return State.UNREGISTERED;
+        }
+        return nowNanos < getExpiryNanos() ? State.HELD : State.EXPIRED;
+    }
+
     boolean isValid(long nowNanos) {
-        return nowNanos < getExpiryNanos();
+        return getState(nowNanos) == State.HELD;
     }
 
     long getExpiryNanos() {

@@ -1,8 +1,9 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.FenceProbe;
 import com.dinvale.modelpool.api.proto.GatewayMember;
@@ -12,7 +13,6 @@ import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.quota.QuotaManager;
-import java.util.*;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,19 +27,6 @@ import org.jspecify.annotations.Nullable;
  * directory between gateways. Messages may be lost, delayed, duplicated or reordered.
  */
 public final class GatewayCoordinator {
-    private static final long TICK_NANOS = 100_000_000;
-    private static final int RENEWAL_TICKS = 3;
-    private static final long SILENCE_NANOS = 1_000_000_000;
-
-    /** Longer than the interval of the leader's renewals. */
-    private static final long ISOLATION_NANOS = 500_000_000;
-
-    /** After an isolation, the links to the workers may wait this long for TCP to retransmit. */
-    private static final long RECOVERY_NANOS = 1_000_000_000;
-
-    private static final long PEER_RETENTION_NANOS = 10_000_000_000L;
-    private static final long POLICY_REQUEST_INTERVAL_NANOS = 250_000_000;
-    private static final long DIRECTORY_REQUEST_INTERVAL_NANOS = 500_000_000;
 
     /** The gateway around the coordinator. A message that cannot be sent is dropped. */
     public interface Host {
@@ -86,7 +73,7 @@ public final class GatewayCoordinator {
         clock = new ProcessClock(scheduler);
         lease = new ApprovalLease(self, peers);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
-        ticker = clock.scheduleRepeating(TICK_NANOS, this::onTick);
+        ticker = clock.scheduleRepeating(THRESHOLDS.heartbeatNanos(), this::onTick);
     }
 
     public PolicySnapshot getPolicy() {
@@ -114,14 +101,14 @@ public final class GatewayCoordinator {
      */
     public boolean isImpaired() {
         long nowNanos = clock.getNanos();
-        return nowNanos - lastHeardNanos > ISOLATION_NANOS
+        return nowNanos - lastHeardNanos > THRESHOLDS.isolationNanos()
                 || nowNanos < recoveryEndNanos
                 || quotas.isReadingBacklog(nowNanos);
     }
 
     private void recordContact(long nowNanos) {
-        if (lastHeardNanos != 0 && nowNanos - lastHeardNanos > ISOLATION_NANOS) {
-            recoveryEndNanos = nowNanos + RECOVERY_NANOS;
+        if (lastHeardNanos != 0 && nowNanos - lastHeardNanos > THRESHOLDS.isolationNanos()) {
+            recoveryEndNanos = nowNanos + THRESHOLDS.recoveryNanos();
         }
         lastHeardNanos = nowNanos;
     }
@@ -134,7 +121,7 @@ public final class GatewayCoordinator {
     /** Whether messages have lately passed in both directions between this gateway and {@code gatewayId}. */
     public boolean isInContact(String gatewayId) {
         Peer peer = peers.get(gatewayId);
-        return peer != null && clock.getNanos() - peer.echoNanos < SILENCE_NANOS;
+        return peer != null && clock.getNanos() - peer.echoNanos < THRESHOLDS.silenceNanos();
     }
 
     public void startDrain() {
@@ -265,22 +252,22 @@ public final class GatewayCoordinator {
         quotas.onTick();
         lease.renewByMajority(nowNanos);
         peers.values()
-                .removeIf(
-                        peer -> nowNanos - peer.lastHeardNanos > PEER_RETENTION_NANOS && !memberIds.contains(peer.id));
-        if (tickCount++ % RENEWAL_TICKS == 0) {
+                .removeIf(peer ->
+                        nowNanos - peer.lastHeardNanos > THRESHOLDS.retentionNanos() && !memberIds.contains(peer.id));
+        if (tickCount++ % THRESHOLDS.heartbeatsPerRenewal() == 0) {
             reportToLeader(true);
         }
         Peer policySource = null;
         if (nowNanos >= nextPolicyRequestNanos) {
             policySource = selectPeer(nowNanos, latest -> latest.getAppliedRevision() > policy.getRevision());
-            nextPolicyRequestNanos = policySource == null ? 0 : nowNanos + POLICY_REQUEST_INTERVAL_NANOS;
+            nextPolicyRequestNanos = policySource == null ? 0 : nowNanos + THRESHOLDS.relayIntervalNanos();
         }
         Peer directorySource = null;
         if (!hasLeader && nowNanos >= nextDirectoryRequestNanos) {
             directorySource = selectPeer(
                     nowNanos,
                     latest -> latest.getDirectoryHash() != workers.getHash() && latest.getDirectoryHash() != 0);
-            nextDirectoryRequestNanos = directorySource == null ? 0 : nowNanos + DIRECTORY_REQUEST_INTERVAL_NANOS;
+            nextDirectoryRequestNanos = directorySource == null ? 0 : nowNanos + THRESHOLDS.relayIntervalNanos();
         }
         for (Peer peer : peers.values()) {
             sendToPeer(
@@ -295,7 +282,7 @@ public final class GatewayCoordinator {
     private @Nullable Peer selectPeer(long nowNanos, Predicate<PeerMessage> filter) {
         List<Peer> candidates = new ArrayList<>();
         for (Peer peer : peers.values()) {
-            if (nowNanos - peer.echoNanos < SILENCE_NANOS && filter.test(peer.latest)) {
+            if (nowNanos - peer.echoNanos < THRESHOLDS.silenceNanos() && filter.test(peer.latest)) {
                 candidates.add(peer);
             }
         }
@@ -315,7 +302,7 @@ public final class GatewayCoordinator {
                 .setProbe(lastProbe)
                 .setDraining(draining);
         for (Peer peer : peers.values()) {
-            if (nowNanos - peer.echoNanos > SILENCE_NANOS) {
+            if (nowNanos - peer.echoNanos > THRESHOLDS.silenceNanos()) {
                 report.addSilentGatewayIds(peer.id);
             }
         }

@@ -1,21 +1,23 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.proto.*;
-import java.util.*;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.Policy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Keeps the policy's set of gateways in line with those that run. One change may add and remove many gateways, and the
  * next one starts only when it is fenced.
  */
 final class GatewayRegistry {
-    /** The mesh between gateways is complete, so its cost grows with the square of this. */
-    static final int MAX_GATEWAYS = 256;
-
-    private static final long SUSPENSION_NANOS = 1_500_000_000;
-    private static final long REMOVAL_NANOS = 30_000_000_000L;
-    private static final long DRAINED_REMOVAL_NANOS = 10_000_000_000L;
-    private static final long LIVE_NANOS = 1_000_000_000;
 
     private final PolicyLog log;
     private final Scheduler clock;
@@ -86,8 +88,8 @@ final class GatewayRegistry {
         policy.getPreviousGatewaysList().forEach(member -> ids.add(member.getId()));
         lastSeenNanos.keySet().retainAll(ids);
         records.entrySet()
-                .removeIf(entry ->
-                        !ids.contains(entry.getKey()) && nowNanos - entry.getValue().lastHeardNanos > REMOVAL_NANOS);
+                .removeIf(entry -> !ids.contains(entry.getKey())
+                        && nowNanos - entry.getValue().lastHeardNanos > THRESHOLDS.removalNanos());
         for (String id : ids) {
             GatewayRecord record = records.get(id);
             lastSeenNanos.putIfAbsent(id, nowNanos);
@@ -95,7 +97,7 @@ final class GatewayRegistry {
                 lastSeenNanos.merge(id, record.lastHeardNanos, Math::max);
             }
             if (!isLive(id) && isHeardByPeer(id, policy)) {
-                lastSeenNanos.merge(id, nowNanos - LIVE_NANOS, Math::max);
+                lastSeenNanos.merge(id, nowNanos - THRESHOLDS.silenceNanos(), Math::max);
             }
         }
     }
@@ -114,7 +116,7 @@ final class GatewayRegistry {
 
     private boolean isLive(String gatewayId) {
         GatewayRecord record = records.get(gatewayId);
-        return record != null && clock.getNanos() - record.lastHeardNanos < LIVE_NANOS;
+        return record != null && clock.getNanos() - record.lastHeardNanos < THRESHOLDS.silenceNanos();
     }
 
     private List<GatewayMember> planGateways(Policy policy) {
@@ -130,19 +132,22 @@ final class GatewayRegistry {
             GatewayRecord record = records.get(member.getId());
             long silenceNanos = canFence ? getSilenceNanos(member.getId()) : 0;
             long removalNanos = member.getDeclaredStopped()
-                    ? LIVE_NANOS
-                    : record != null && record.latest.getDraining() ? DRAINED_REMOVAL_NANOS : REMOVAL_NANOS;
+                    ? THRESHOLDS.silenceNanos()
+                    : record != null && record.latest.getDraining()
+                            ? THRESHOLDS.retentionNanos()
+                            : THRESHOLDS.removalNanos();
             if (silenceNanos < removalNanos) {
                 members.put(
                         member.getId(),
-                        silenceNanos < SUSPENSION_NANOS
+                        silenceNanos < THRESHOLDS.suspensionNanos()
                                 ? member
                                 : member.toBuilder().setQuotaSuspended(true).build());
             }
         }
         records.forEach((id, record) -> {
             boolean draining = record.latest.getDraining();
-            if (isLive(id) && (members.containsKey(id) || (!draining && members.size() < MAX_GATEWAYS))) {
+            if (isLive(id)
+                    && (members.containsKey(id) || (!draining && members.size() < THRESHOLDS.maxGatewayCount()))) {
                 members.put(
                         id,
                         GatewayMember.newBuilder()

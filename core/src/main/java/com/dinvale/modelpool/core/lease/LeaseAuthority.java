@@ -1,13 +1,22 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.proto.*;
-import java.util.*;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseGrant;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.Policy;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** The leader's side of coordination, for one term: it renews leases, registers gateways and acknowledges changes. */
 public final class LeaseAuthority {
-    private static final long TICK_NANOS = 50_000_000;
 
     /** A registered gateway, as the leader sees it. {@code appliedRevision} is 0 if it has not reported in this term. */
     public record GatewayState(GatewayMember member, long appliedRevision, long silenceNanos) {
@@ -38,7 +47,7 @@ public final class LeaseAuthority {
         clock = new ProcessClock(scheduler);
         fence = new RevocationFence(log, clock, records, this::broadcastReply, this::onFenced);
         registry = new GatewayRegistry(log, clock, records);
-        ticker = clock.scheduleRepeating(TICK_NANOS, () -> {
+        ticker = clock.scheduleRepeating(THRESHOLDS.probeIntervalNanos(), () -> {
             registry.updateGateways();
             onPolicy();
         });

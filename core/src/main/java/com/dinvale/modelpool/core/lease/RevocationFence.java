@@ -1,8 +1,16 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.lease.LeaseThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.proto.*;
-import java.util.*;
+import com.dinvale.modelpool.api.proto.FenceProbe;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.Policy;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +21,6 @@ import java.util.function.Consumer;
  * sent at p or later count, because a gateway that restarts forgets what it applied.
  */
 final class RevocationFence {
-    private static final long PROBE_INTERVAL_NANOS = 50_000_000;
 
     private final PolicyLog log;
     private final Scheduler clock;
@@ -62,7 +69,8 @@ final class RevocationFence {
         long nowNanos = clock.getNanos();
         for (long revision : targetRevisions) {
             if (isFenced(revision, nowNanos, 0)
-                    && (nowNanos - lastProbeNanos > PROBE_INTERVAL_NANOS || !isFenced(revision, lastProbeNanos, 0))) {
+                    && (nowNanos - lastProbeNanos > THRESHOLDS.probeIntervalNanos()
+                            || !isFenced(revision, lastProbeNanos, 0))) {
                 lastProbeNanos = nowNanos;
                 broadcast.accept(LeaseReplyMessage.newBuilder()
                         .setProbe(FenceProbe.newBuilder().setTerm(log.getTerm()).setClockNanos(nowNanos)));

@@ -1,7 +1,11 @@
 package com.dinvale.modelpool.core.lease;
 
-import com.dinvale.modelpool.api.proto.*;
-import java.util.*;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** A gateway's copy of the worker directory, which it passes on to gateways that have no leader. */
 final class WorkerAddressBook {
