@@ -40,7 +40,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final Set<Consumer<Throwable>> failureHandlers = new LinkedHashSet<>();
     private Function<Long, CompletableFuture<Void>> fence = _ -> new CompletableFuture<>();
     private ReplicatedState state;
-    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastWrite;
     private int queuedWriteCount;
     private boolean closed;
 
@@ -52,6 +52,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         this.metrics = metrics;
         state = member.getState();
         sessions = new SessionRegistry(this, services, state.policy());
+        lastWrite = sessions.getRollbackDetector().awaitFirstCheck();
     }
 
     void startServices(FenceService fenceService, List<LeaderService> otherServices) {
@@ -148,6 +149,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
             Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
         if (closed) {
             throw createEndedFailure();
+        }
+        if (!sessions.getRollbackDetector().getCause().isEmpty()) {
+            throw new OperationFailedException(sessions.getRollbackDetector().getCause());
         }
         author.checkToken(state);
         StateCommand.Builder command = decision.apply(state);

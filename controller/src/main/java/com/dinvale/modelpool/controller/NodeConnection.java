@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The link from one worker or gateway. It becomes a session when the leader welcomes it. */
 final class NodeConnection implements NodeSession, LinkListener<NodeMessage, ControllerMessage> {
     private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
+    private static final long SILENCE_TIMEOUT_NANOS = 30_000_000_000L;
     /** Leaves room for the period of {@link #maintainSession} within {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
     private static final long HEARTBEAT_NANOS = 350_000_000;
 
@@ -35,14 +36,14 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private long policyRevision;
     private long sentRevision;
 
-    /** Null if the node gets the whole policy. */
+    /** Null for a gateway, which gets the whole policy. */
     private @Nullable ExcerptFeed excerpts;
     /** The revision of the last difference that skipped revisions; it does not fit a node that got one of those. */
     private long gapEndRevision;
 
     private long lastMessageNanos;
     private long lastSendNanos;
-    private int silentTickCount;
+    private long lastUnpausedNanos;
 
     /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy} or {@link #redirectNode}. */
     NodeConnection(Scheduler scheduler, Consumer<NodeConnection> helloHandler) {
@@ -59,13 +60,14 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     @Override
     public void onMessage(NodeMessage message, ByteBuf payload) {
         lastMessageNanos = scheduler.getNanos();
-        silentTickCount = 0;
+
         if (message.getPolicyRevision() != policyRevision && message.getPolicyRevision() < gapEndRevision) {
-            // A gateway has relayed that revision. The next tick sends the difference from it.
+            // Another gateway has relayed that revision. The next tick sends the difference from it.
             sentRevision = 0;
         }
         policyRevision = message.getPolicyRevision();
         if (registry != null) {
+            lastUnpausedNanos = registry.getUnpausedNanos();
             if (excerpts != null && message.hasWorkerReport()) {
                 excerpts.recordReport(message.getWorkerReport());
                 sendExcerpt(excerpts, registry.getPolicy());
@@ -104,7 +106,8 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     void beginSession(SessionRegistry owner) {
         registry = owner;
-        excerpts = hello.getAcceptsPolicyExcerpts() ? new ExcerptFeed() : null;
+        lastUnpausedNanos = owner.getUnpausedNanos();
+        excerpts = hello.hasWorker() ? new ExcerptFeed() : null;
     }
 
     /** Asks the node for its policy, and then closes the link. */
@@ -143,12 +146,14 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         }
     }
 
-    /** Sends a heartbeat if one is due, and returns for how many calls the node has been silent. */
-    int maintainSession() {
+    /** Sends a heartbeat if one is due, and closes the session of a node that has long been silent. */
+    void maintainSession(long unpausedNanos) {
         if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
             send(ControllerMessage.getDefaultInstance());
         }
-        return ++silentTickCount;
+        if (unpausedNanos - lastUnpausedNanos > SILENCE_TIMEOUT_NANOS) {
+            close();
+        }
     }
 
     NodeRole getRole() {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
@@ -20,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class SessionRegistry {
     static final long TICK_NANOS = 100_000_000;
 
-    /** Counted in ticks, so that a pause of this process closes no session. */
-    private static final int SILENCE_TIMEOUT_TICKS = 300;
-
     /** A change takes a worker some milliseconds, and if all are busy together, no hedge finds a free one. */
     private static final int BATCH_COUNT = 16;
 
@@ -36,6 +34,8 @@ final class SessionRegistry {
     private final LeaderContext context;
     private final List<LeaderService> services;
     private final PolicyPublisher publisher;
+    private final RollbackDetector rollbackDetector;
+    private final PauseAwareClock clock;
     private int gatewayCount;
     private boolean batchScheduled;
 
@@ -43,6 +43,18 @@ final class SessionRegistry {
         this.context = context;
         this.services = services;
         publisher = new PolicyPublisher(policy);
+        clock = new PauseAwareClock(context.getScheduler(), TICK_NANOS);
+        rollbackDetector = new RollbackDetector(
+                context, () -> List.copyOf(sessions.values()).forEach(NodeConnection::close));
+    }
+
+    RollbackDetector getRollbackDetector() {
+        return rollbackDetector;
+    }
+
+    /** Returns a clock that stands still while this process is paused. */
+    long getUnpausedNanos() {
+        return clock.getNanos();
     }
 
     void admitNode(NodeConnection connection) {
@@ -77,7 +89,11 @@ final class SessionRegistry {
                     + policy.getPolicy().getClusterId()
                     + "; restore the controllers from a backup, or restart the node to join them";
         }
-        // Either a newer leader has been elected, or the controllers have been restored to too low an epoch.
+        rollbackDetector.recordHello(hello, connection.getPolicyRevision());
+        if (!rollbackDetector.getCause().isEmpty()) {
+            return rollbackDetector.getCause();
+        }
+        // A newer leader has been elected, or the log has lost entries, or a restore has chosen too low an epoch.
         if (connection.getPolicyRevision() > policy.getRevision()) {
             return "the node has revision " + connection.getPolicyRevision() + ", and " + context.getLeaderId()
                     + " only " + policy.getRevision()
@@ -144,9 +160,7 @@ final class SessionRegistry {
             if (!outdatedWorkers.contains(session)) {
                 session.sendPolicy(publisher);
             }
-            if (session.maintainSession() > SILENCE_TIMEOUT_TICKS) {
-                session.close();
-            }
+            session.maintainSession(getUnpausedNanos());
         }
     }
 
@@ -164,6 +178,7 @@ final class SessionRegistry {
         sessions.clear();
         outdatedWorkers.clear();
         publisher.releaseFrames();
+        clock.close();
     }
 
     /** One service's failure must not keep an event from the others. */

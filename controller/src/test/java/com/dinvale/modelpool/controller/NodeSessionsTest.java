@@ -3,10 +3,12 @@ package com.dinvale.modelpool.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
@@ -41,9 +43,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One controller in this process, and workers that only follow the policy over real sockets. */
+/** One controller in this process, and nodes that only follow the policy over real sockets. */
 class NodeSessionsTest {
-    private static final int WORKER_COUNT = Integer.getInteger("modelpool.workers", 4000);
+    private static final int NODE_COUNT = Integer.getInteger("modelpool.workers", 4000);
     private static final int MODEL_COUNT = Integer.getInteger("modelpool.models", 100);
     private static final String HOST = "127.0.0.1";
 
@@ -56,8 +58,8 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
-    private boolean acceptsExcerpts;
-    /** The revision that a gateway gives each worker right after its hello. */
+    private NodeRole role = NodeRole.GATEWAY;
+    /** The revision that a peer gives each gateway right after its hello. */
     private volatile long relayedRevision;
 
     @BeforeEach
@@ -102,46 +104,44 @@ class NodeSessionsTest {
     }
 
     @Test
-    void thousandsOfWorkersGetOneSnapshotAndThenDifferences() throws Exception {
+    void gatewaysGetOneSnapshotAndThenDifferences() throws Exception {
         long revision = applyPool(1);
         long startNanos = System.nanoTime();
-        List<Worker> workers = new ArrayList<>();
-        for (int index = 0; index < WORKER_COUNT; index++) {
-            workers.add(new Worker("worker-" + index, 1, "", 0));
+        List<Node> nodes = new ArrayList<>();
+        for (int index = 0; index < NODE_COUNT; index++) {
+            nodes.add(new Node("node-" + index, 1, "", 0));
         }
-        waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == revision));
-        System.out.println("snapshot on " + WORKER_COUNT + " new sessions after "
+        waitUntil(() -> nodes.stream().allMatch(node -> node.revision == revision));
+        System.out.println("snapshot on " + NODE_COUNT + " new sessions after "
                 + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
 
         for (int rate = 2; rate <= 4; rate++) {
             startNanos = System.nanoTime();
             long nextRevision = applyPool(rate);
-            waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == nextRevision));
-            System.out.println("difference on " + WORKER_COUNT + " sessions after "
+            waitUntil(() -> nodes.stream().allMatch(node -> node.revision == nextRevision));
+            System.out.println("difference on " + NODE_COUNT + " sessions after "
                     + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
         }
-        assertThat(workers)
-                .allMatch(worker -> worker.snapshotCount == 1 && worker.lastModelCount == 1 && !worker.closed);
-        waitUntil(() -> workers.stream().allMatch(worker -> worker.heartbeatCount > 0));
+        assertThat(nodes).allMatch(node -> node.snapshotCount == 1 && node.lastModelCount == 1 && !node.closed);
+        waitUntil(() -> nodes.stream().allMatch(node -> node.heartbeatCount > 0));
     }
 
     @Test
     void thousandsOfWorkersGetOnlyExcerpts() throws Exception {
-        acceptsExcerpts = true;
+        role = NodeRole.WORKER;
         long startNanos = System.nanoTime();
-        List<Worker> workers = IntStream.range(0, WORKER_COUNT)
-                .mapToObj(index -> new Worker("worker-" + index, 1, "", 0))
+        List<Node> nodes = IntStream.range(0, NODE_COUNT)
+                .mapToObj(index -> new Node("node-" + index, 1, "", 0))
                 .toList();
         for (int rate = 1; rate <= 4; rate++) {
             long revision = applyPool(rate);
-            waitUntil(() -> workers.stream().allMatch(worker -> worker.revision == revision));
-            System.out.println("excerpt on " + WORKER_COUNT + " sessions after "
+            waitUntil(() -> nodes.stream().allMatch(node -> node.revision == revision));
+            System.out.println("excerpt on " + NODE_COUNT + " sessions after "
                     + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
             startNanos = System.nanoTime();
         }
 
-        assertThat(workers)
-                .allMatch(worker -> worker.snapshotCount == 0 && worker.lastModelCount == 1 && !worker.closed);
+        assertThat(nodes).allMatch(node -> node.snapshotCount == 0 && node.lastModelCount == 1 && !node.closed);
     }
 
     @Test
@@ -149,15 +149,15 @@ class NodeSessionsTest {
         long firstRevision = applyPool(1);
         relayedRevision = applyPool(2);
         long lastRevision = applyPool(3);
-        Worker worker = new Worker("worker", 1, "", firstRevision);
-        waitUntil(() -> worker.revision == lastRevision);
-        assertThat(worker.snapshotCount).isZero();
+        Node node = new Node("node", 1, "", firstRevision);
+        waitUntil(() -> node.revision == lastRevision);
+        assertThat(node.snapshotCount).isZero();
     }
 
     @Test
     void refusesNodesOfAnotherClusterOrALaterEpoch() throws Exception {
-        Worker foreign = new Worker("foreign", 1, "other", 1);
-        Worker ahead = new Worker("ahead", 1, "", 3L << 40);
+        Node foreign = new Node("foreign", 1, "other", 1);
+        Node ahead = new Node("ahead", 1, "", 3L << 40);
         waitUntil(() -> foreign.closed && ahead.closed);
         assertThat(foreign.refusal).contains("belongs to cluster other");
         assertThat(foreign.snapshotCount).isZero();
@@ -166,9 +166,9 @@ class NodeSessionsTest {
 
     @Test
     void newSessionOfTheSameProcessReplacesTheOldOne() throws Exception {
-        Worker first = new Worker("worker", 1, "", 0);
+        Node first = new Node("node", 1, "", 0);
         waitUntil(() -> first.revision > 0);
-        Worker second = new Worker("worker", 1, "", 0);
+        Node second = new Node("node", 1, "", 0);
         waitUntil(() -> second.revision > 0 && first.closed);
         assertThat(second.closed).isFalse();
     }
@@ -207,8 +207,8 @@ class NodeSessionsTest {
     }
 
     /** Follows revisions by the rule of {@link PolicySnapshot#applyUpdate}, without keeping the policy. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the worker's loop writes the counters.
-    private final class Worker implements LinkListener<ControllerMessage, NodeMessage> {
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the node's loop writes the counters.
+    private final class Node implements LinkListener<ControllerMessage, NodeMessage> {
         private final NodeLoop loop = loops.get(dialCount++ % loops.size());
         private final NodeHello hello;
         private volatile long revision;
@@ -220,14 +220,15 @@ class NodeSessionsTest {
         private volatile boolean closed;
         private volatile String refusal = "";
 
-        Worker(String id, long incarnation, String clusterId, long revision) {
+        Node(String id, long incarnation, String clusterId, long revision) {
             this.revision = revision;
-            hello = NodeHello.newBuilder()
+            NodeHello.Builder builder = NodeHello.newBuilder()
                     .setNodeId(id)
                     .setIncarnation(incarnation)
-                    .setClusterId(clusterId)
-                    .setAcceptsPolicyExcerpts(acceptsExcerpts)
-                    .setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
+                    .setClusterId(clusterId);
+            hello = (role == NodeRole.WORKER
+                            ? builder.setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
+                            : builder.setGateway(GatewaySpec.getDefaultInstance()))
                     .build();
             dialController();
         }
@@ -244,7 +245,7 @@ class NodeSessionsTest {
                     .setHello(hello)
                     .setPolicyRevision(revision)
                     .build());
-            if (hello.getAcceptsPolicyExcerpts()) {
+            if (hello.hasWorker()) {
                 link.send(NodeMessage.newBuilder()
                         .setWorkerReport(WorkerReport.newBuilder()
                                 .addReplicas(ReplicaStatus.newBuilder()

@@ -143,6 +143,41 @@ class ControllerEpochTest {
     }
 
     @Test
+    void controllersThatAGatewayProvesRolledBackStopUntilARestore() throws IOException {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
+            TestCluster cluster = fixture.cluster;
+            Path tokenFile = directory.resolve("token");
+            cluster.runCommand("tokens", "create", "ada", "--secret-file", tokenFile.toString())
+                    .requireSuccess();
+            fixture.writeValue(1);
+            fixture.saveDisk("controller-0", directory.resolve("old"));
+            fixture.writeValue(2);
+
+            eraseControllers(fixture);
+            assertThat(cluster.runCommand("get", "--token-file", tokenFile.toString())
+                            .errors())
+                    .contains("has not caught up");
+            fixture.killNodes(fixture.getIds());
+            ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory("controller-0"));
+            cluster.restartNode("controller-0", false);
+
+            TestCluster.waitUntil(
+                    "the rollback to be noticed",
+                    () -> cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("have lost changes"));
+            assertThat(cluster.getAdminClient()
+                            .sendRequest("PUT", "/v1/pool", ControllerFixture.formatPool(3))
+                            .status())
+                    .isEqualTo(503);
+            cluster.runCommand("snapshot", "restore", "--force").requireSuccess();
+            fixture.assertValueEverywhere(2);
+        }
+    }
+
+    @Test
     void oldDiskOfAnEpochWithOneMemberDoesNotLeadAlone() throws IOException {
         try (ControllerFixture fixture =
                 new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 3))) {

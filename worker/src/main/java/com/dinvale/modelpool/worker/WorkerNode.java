@@ -222,7 +222,6 @@ public final class WorkerNode implements RunningNode {
                     .setIncarnation(incarnation)
                     .setClusterId(core.getPolicy().getPolicy().getClusterId())
                     .setWorker(spec)
-                    .setAcceptsPolicyExcerpts(true)
                     .build();
         }
 
@@ -240,7 +239,6 @@ public final class WorkerNode implements RunningNode {
         @Override
         public void onLeaderMessage(ControllerMessage message) {
             switch (message.getBodyCase()) {
-                case POLICY_UPDATE -> core.applyPolicyUpdate(message.getPolicyUpdate());
                 case POLICY_EXCERPT -> core.applyPolicyExcerpt(message.getPolicyExcerpt());
                 case ASSIGNMENT -> core.applyAssignment(message.getAssignment());
                 case TRACKER -> artifacts.onTrackerReply(message.getTracker());

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.cli.artifact;
 
-import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -13,7 +12,6 @@ import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.controller.admin.ArtifactLookup;
 import java.time.Duration;
-import java.util.*;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

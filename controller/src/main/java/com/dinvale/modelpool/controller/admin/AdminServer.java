@@ -59,19 +59,19 @@ public final class AdminServer implements HttpHandler {
         boolean largeBody = HttpUtil.isTransferEncodingChunked(head)
                 || HttpUtil.getContentLength(head, 0L) > MAX_UNVERIFIED_BODY_BYTES;
         if (hash == null && (largeBody || head.uri().startsWith("/v1/"))) {
-            return createRefusal("the header 'Authorization: Bearer TOKEN' is required");
+            return createRefusal(new AdminException(401, "the header 'Authorization: Bearer TOKEN' is required"));
         }
         if (hash != null
                 && largeBody
                 && !rootToken.matchesHash(hash)
                 && LeaderEndpoint.findToken(hash, findLocalState()) == null) {
-            return createRefusal(LeaderEndpoint.UNKNOWN_TOKEN);
+            return createRefusal(createUnknownTokenFailure());
         }
         return null;
     }
 
-    private FullHttpResponse createRefusal(String message) {
-        return createResponse(Replies.convertFailure(new AdminException(401, message)));
+    private FullHttpResponse createRefusal(AdminException failure) {
+        return createResponse(Replies.convertFailure(failure));
     }
 
     @Override
@@ -111,7 +111,7 @@ public final class AdminServer implements HttpHandler {
         }
         ForwardedReply reply = forwarder.forwardCall(forwarded);
         if (reply.getStatus() == 0) {
-            LeaderEndpoint.authorizeCall(forwarded, findLocalState());
+            authorizeLocally(forwarded);
             String cause = supervisor.getNotReadyCause();
             throw new AdminException(
                     503,
@@ -123,11 +123,27 @@ public final class AdminServer implements HttpHandler {
 
     /** Without a quorum a named token may be stale, so it is not enough to replace the cluster's state. */
     private ForwardedReply runLocalRoute(ForwardedCall call) {
-        Author author = LeaderEndpoint.authorizeCall(call, findLocalState());
+        Author author = authorizeLocally(call);
         if (!call.getRootToken() && !call.getMethod().equals("GET")) {
             throw new AdminException(403, "this call needs the token of the controller's --admin-token-file");
         }
         return forwarder.getLocalEndpoint().runRoute(localRoutes, call, author).join();
+    }
+
+    private Author authorizeLocally(ForwardedCall call) {
+        if (!call.getRootToken() && LeaderEndpoint.findToken(call.getTokenSha256(), findLocalState()) == null) {
+            throw createUnknownTokenFailure();
+        }
+        return LeaderEndpoint.authorizeCall(call, findLocalState());
+    }
+
+    /** A controller that has not caught up may lack a valid token, and 401 would keep the caller from trying again. */
+    private AdminException createUnknownTokenFailure() {
+        return supervisor.getNotReadyCause().isEmpty()
+                ? new AdminException(401, LeaderEndpoint.UNKNOWN_TOKEN)
+                : new AdminException(
+                        503,
+                        "nothing has changed; this controller has not caught up with a leader, so it can check only the token of its --admin-token-file");
     }
 
     private FullHttpResponse createResponse(ForwardedReply reply) {
