@@ -66,7 +66,7 @@ public final class ModelSchema {
                 .setName(fields.getText("name", NAME, NAME_RULE))
                 .setRuntime(
                         fields.hasKey("runtime")
-                                ? fields.getChoice("runtime", List.of("synthetic", "onnx"))
+                                ? fields.getChoice("runtime", List.of("synthetic", "onnx", "process"))
                                 : "synthetic");
         if (fields.hasKey("priority")) {
             model.setPriority(Priority.valueOf(fields.getChoice("priority", List.of("critical", "standard", "bulk"))

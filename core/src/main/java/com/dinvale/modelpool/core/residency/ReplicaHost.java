@@ -37,6 +37,9 @@ public interface ReplicaHost<P> {
 
         void onReady(ModelSignature signature, long warmUpNanos);
 
+        /** The most that the model has used of its memory has grown to {@code bytes}. */
+        default void onMemoryPeak(long bytes) {}
+
         /** The receiver calls {@code stopProcess}. */
         void onFailed(ReplicaFailure.Kind kind, String message);
 

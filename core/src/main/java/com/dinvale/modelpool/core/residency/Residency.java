@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Residency<P> {
+    private static final long MIN_PEAK_STEP_BYTES = 4 << 20;
+
     /** Receives the consequences of a change. */
     interface Listener {
         void onFailure(ReplicaFailure failure);
@@ -160,7 +162,7 @@ final class Residency<P> {
         String violation = findReserveViolation(desired, model);
         if (replica == null || replica.state == ReplicaState.DRAINING) {
             model = overrideVersion(model, desired);
-            violation = violation != null ? violation : findCapacityViolation(model.getMemoryBytes());
+            violation = violation != null ? violation : findCapacityViolation(model);
             if (violation != null) {
                 rejectReplica(desired, violation);
                 return;
@@ -208,7 +210,8 @@ final class Residency<P> {
         return null;
     }
 
-    private @Nullable String findCapacityViolation(long memoryBytes) {
+    private @Nullable String findCapacityViolation(ModelPolicy model) {
+        long memoryBytes = model.getMemoryBytes();
         List<Replica> remaining = replicas.values().stream()
                 .filter(replica -> replica.state != ReplicaState.DRAINING)
                 .toList();
@@ -216,6 +219,9 @@ final class Residency<P> {
                 - remaining.stream().mapToLong(replica -> replica.memoryBytes).sum();
         if (terminating) {
             return "the worker is terminating";
+        }
+        if (model.getRuntime().equals("process") && !spec.getAllowsProcessRuntime()) {
+            return "the model's runtime is process, but the worker was started without --allow-process-runtime";
         }
         if (remaining.size() >= spec.getMaxModels()) {
             return "the worker already holds its limit of " + spec.getMaxModels() + " models";
@@ -269,6 +275,7 @@ final class Residency<P> {
         ModelSignature signature = ModelSignature.getDefaultInstance();
         long loadNanos;
         long listedServiceNanos;
+        long peakMemoryBytes;
         boolean started;
         boolean processRunning;
         boolean stopped;
@@ -302,7 +309,9 @@ final class Residency<P> {
                     .setLoadNanos(loadNanos)
                     .setServiceNanos(listedServiceNanos);
             if (forLeader) {
-                status.setRuntime(runtime).setStarting(state == ReplicaState.FETCHING && !processRunning);
+                status.setPeakMemoryBytes(peakMemoryBytes)
+                        .setRuntime(runtime)
+                        .setStarting(state == ReplicaState.FETCHING && !processRunning);
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();
         }
@@ -348,6 +357,15 @@ final class Residency<P> {
                 signature = loadedSignature;
                 loadNanos = Math.max(1, scheduler.getNanos() - createdNanos);
                 startServing(warmUpNanos);
+                listener.onChanged();
+            }
+        }
+
+        @Override
+        public void onMemoryPeak(long bytes) {
+            // Each report costs the leader, so small steps are left out.
+            if (bytes - peakMemoryBytes > Math.max(peakMemoryBytes / 32, MIN_PEAK_STEP_BYTES)) {
+                peakMemoryBytes = bytes;
                 listener.onChanged();
             }
         }
