@@ -1,17 +1,27 @@
 package com.dinvale.modelpool.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchitectureTest {
     private static final String ROOT = "com.dinvale.modelpool";
+    private static final int MAX_CLASS_CYCLE_SIZE = 10;
     private static final String[] MODULES = {
         "api",
         "core",
@@ -107,5 +118,51 @@ class ArchitectureTest {
                 .orShould()
                 .callConstructor(SplittableRandom.class)
                 .check(CLASSES);
+    }
+
+    /** The root packages of three modules hold both an entry point and the types that their subpackages share. */
+    @Test
+    void packagesHaveNoCycles() {
+        Set<String> mixedRoots = Set.of(ROOT + ".artifact", ROOT + ".controller", ROOT + ".cli");
+
+        assertThat(findCycles(JavaClass::getPackageName, name -> !mixedRoots.contains(name)))
+                .isEmpty();
+    }
+
+    @Test
+    void classesHaveNoLargeCycles() {
+        // The simulator's nodes and network all act on one World.
+        List<String> exemptPrefixes = List.of(ROOT + ".simulator.", ROOT + ".gateway.frontend.");
+
+        assertThat(findCycles(
+                        type -> type.getName().replaceFirst("\\$.*", ""),
+                        name -> exemptPrefixes.stream().noneMatch(name::startsWith)))
+                .allMatch(cycle -> cycle.size() <= MAX_CLASS_CYCLE_SIZE);
+    }
+
+    /** Returns the strongly connected components of more than one group, where {@code grouping} names a class's group. */
+    private static Set<Set<String>> findCycles(Function<JavaClass, String> grouping, Predicate<String> filter) {
+        Map<String, Set<String>> reachable = new HashMap<>();
+        for (JavaClass type : CLASSES) {
+            if (!type.getPackageName().startsWith(ROOT + ".api.proto") && filter.test(grouping.apply(type))) {
+                reachable
+                        .computeIfAbsent(grouping.apply(type), _ -> new HashSet<>())
+                        .addAll(type.getDirectDependenciesFromSelf().stream()
+                                .map(dependency -> grouping.apply(dependency.getTargetClass()))
+                                .filter(name -> name.startsWith(ROOT))
+                                .toList());
+            }
+        }
+        // Warshall's transitive closure.
+        reachable.forEach((via, successors) -> reachable.values().stream()
+                .filter(targets -> targets.contains(via))
+                .forEach(targets -> targets.addAll(successors)));
+        return reachable.entrySet().stream()
+                .map(entry -> entry.getValue().stream()
+                        .filter(target ->
+                                reachable.getOrDefault(target, Set.of()).contains(entry.getKey()))
+                        .collect(Collectors.toSet()))
+                .filter(cycle -> cycle.size() > 1)
+                .collect(Collectors.toSet());
     }
 }

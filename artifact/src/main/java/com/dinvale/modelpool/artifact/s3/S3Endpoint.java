@@ -3,7 +3,7 @@ package com.dinvale.modelpool.artifact.s3;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.artifact.StoreLocation;
-import com.dinvale.modelpool.artifact.transfer.StoreEndpoint;
+import com.dinvale.modelpool.artifact.store.StoreEndpoint;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;

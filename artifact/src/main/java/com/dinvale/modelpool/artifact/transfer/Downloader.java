@@ -3,6 +3,8 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.artifact.s3.S3Endpoint;
+import com.dinvale.modelpool.artifact.store.StoreEndpoint;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.core.transfer.CpuBudget;
 import com.dinvale.modelpool.core.transfer.FetchPriority;
@@ -53,7 +55,9 @@ final class Downloader {
         this.budget = budget;
         this.tracker = tracker;
         scheme = settings.scheme();
-        store = StoreEndpoint.create(settings.store(), transport);
+        store = settings.store().isS3()
+                ? S3Endpoint.create(settings.store(), transport.getLoop())
+                : StoreEndpoint.createBundled(settings.store(), transport);
         cap = new BandwidthCap(settings.bytesPerSecond(), transport.getLoop().getNanos());
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.artifact.transfer;
 
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreErrors;
+import com.dinvale.modelpool.artifact.store.StoreEndpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

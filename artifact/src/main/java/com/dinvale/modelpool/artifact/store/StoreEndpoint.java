@@ -1,10 +1,8 @@
-package com.dinvale.modelpool.artifact.transfer;
+package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.StoreLocation;
-import com.dinvale.modelpool.artifact.s3.S3Endpoint;
-import com.dinvale.modelpool.artifact.store.StoreRoutes;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.channel.Channel;
@@ -14,10 +12,7 @@ import java.util.function.Consumer;
 
 /** How a worker reads a store: every kind serves an artifact and its manifest over HTTP, with ranges. */
 public interface StoreEndpoint {
-    static StoreEndpoint create(StoreLocation location, Transport transport) {
-        if (location.isS3()) {
-            return S3Endpoint.create(location, transport.getLoop());
-        }
+    static StoreEndpoint createBundled(StoreLocation location, Transport transport) {
         boolean tls = location.url().getScheme().equals("https");
         if (tls && transport.getSecurity().getCredentials() == null) {
             throw new InvalidInputException("--store " + location.url() + " uses TLS, so the worker needs --tls-dir");
