@@ -31,7 +31,8 @@ public final class ExamplePool {
         // Pinned replicas take at most half of the residency, so that models on demand find room.
         int pinnedBudget = Math.max(1, spec.workers() * spec.workerMaxModels() / 2);
         int receiptReplicas = Math.min(pinnedBudget, Math.ceilDiv(2 * spec.workers(), 5));
-        int receiptSlots = Math.max(receiptReplicas, slotCount / 5);
+        // Replicas without an exclusive slot cover a failure by preempting shared slots.
+        int receiptSlots = Math.ceilDiv(slotCount, 8);
         ObjectNode receipts = addModel("receipt-triage", "critical", 30, 512, 3600);
         receipts.put("deadline", "180ms").put("fallback", "manual-review");
         receipts.putObject("reserve").put("slots", receiptSlots).put("replicas", receiptReplicas);

@@ -188,7 +188,7 @@ class RoutingFaultsTest {
     void planPrintsAReserveAndRejectsAnImpossibleBudget() {
         assertThat(TestCluster.runModelpool("plan", "--rate", "3000", "--service-time", "30ms", "--p99", "180ms")
                         .requireSuccess())
-                .startsWith("reserve: {slots: 109, replicas: 109}");
+                .startsWith("reserve: {slots: 98, replicas: 109}");
         assertThat(TestCluster.runModelpool("plan", "--rate", "3000", "--service-time", "30ms", "--p99", "20ms")
                         .exitStatus())
                 .isEqualTo(2);

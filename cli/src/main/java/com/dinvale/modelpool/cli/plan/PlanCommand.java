@@ -1,9 +1,12 @@
 package com.dinvale.modelpool.cli.plan;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.core.capacity.ReserveGoal;
 import com.dinvale.modelpool.core.capacity.ReservePlan;
-import com.dinvale.modelpool.core.capacity.ReservePlanner;
+import com.dinvale.modelpool.core.capacity.ReserveSizer;
+import com.dinvale.modelpool.core.capacity.ServiceTimes;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -19,11 +22,22 @@ import tools.jackson.databind.json.JsonMapper;
         name = "plan",
         description = "Compute the smallest reserve that holds a critical model's p99 through a failure.")
 public final class PlanCommand implements Callable<Integer> {
+    /** Later inputs may need more memory than the measured ones. */
+    private static final double MEMORY_HEADROOM_FACTOR = 1.25;
+
     @Option(names = "--rate", required = true, paramLabel = "N", description = "Peak requests per second.")
     double rate;
 
-    @Option(names = "--service-time", required = true, paramLabel = "DURATION", description = "Mean time in a slot.")
-    Duration serviceTime = Duration.ZERO;
+    @Option(
+            names = "--profile",
+            paramLabel = "FILE",
+            description = "Output of 'measure --json' or 'describe --json'; - is standard input.")
+    @Nullable
+    Path profileFile;
+
+    @Option(names = "--service-time", paramLabel = "DURATION", description = "Without a profile: mean time in a slot.")
+    @Nullable
+    Duration serviceTime;
 
     @Option(
             names = "--service-p99",
@@ -44,7 +58,7 @@ public final class PlanCommand implements Callable<Integer> {
     @Option(
             names = "--slots-per-replica",
             paramLabel = "N",
-            description = "Exclusive slots on each worker (default: ${DEFAULT-VALUE}).")
+            description = "Slots that the model can use on each worker (default: ${DEFAULT-VALUE}).")
     int slotsPerReplica = 1;
 
     @Option(names = "--round-trip", paramLabel = "DURATION", description = "Network round trip (default: 1ms).")
@@ -65,26 +79,40 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ReservePlan plan = ReservePlanner.planReserve(new ReserveGoal(
+        ModelProfile profile = readProfile();
+        long memoryMib = (long) Math.ceil(MEMORY_HEADROOM_FACTOR * (double) profile.peakMemoryBytes() / (1 << 20));
+        ReservePlan plan = ReserveSizer.planReserve(new ReserveGoal(
                 rate,
-                serviceTime.toNanos(),
-                (serviceP99 != null ? serviceP99 : serviceTime).toNanos(),
+                profile.serviceTimes(),
                 budget.toNanos(),
                 failureShare,
                 slotsPerReplica,
                 roundTrip.toNanos(),
                 maxUtilization));
         PrintWriter out = spec.commandLine().getOut();
-        out.println(json ? formatJson(plan) : formatText(plan));
+        out.println(json ? formatJson(plan, memoryMib) : formatText(plan, memoryMib));
         out.flush();
         return 0;
     }
 
-    private static String formatJson(ReservePlan plan) {
+    private ModelProfile readProfile() {
+        if (profileFile != null && serviceTime == null && serviceP99 == null) {
+            return ModelProfile.readFile(profileFile);
+        }
+        if (profileFile != null || serviceTime == null) {
+            throw new InvalidInputException("give either --profile, or --service-time with an optional --service-p99");
+        }
+        Duration p99 = serviceP99 != null ? serviceP99 : serviceTime;
+        return new ModelProfile(ServiceTimes.fitLogNormal(serviceTime.toNanos(), p99.toNanos()), 0);
+    }
+
+    private static String formatJson(ReservePlan plan, long memoryMib) {
         return JsonMapper.shared()
                 .createObjectNode()
                 .put("slots", plan.slots())
                 .put("replicas", plan.replicas())
+                .put("memory_bytes", memoryMib == 0 ? null : (Long) (memoryMib << 20))
+                .put("usable_slots", plan.usableSlots())
                 .put("busy_slots", plan.busySlots())
                 .put("surviving_slots", plan.survivingSlots())
                 .put("p99_ms", plan.p99Nanos() / 1e6)
@@ -93,26 +121,30 @@ public final class PlanCommand implements Callable<Integer> {
                 .toPrettyString();
     }
 
-    private String formatText(ReservePlan plan) {
+    private String formatText(ReservePlan plan, long memoryMib) {
         return String.format(
                 Locale.ROOT,
                 """
                 reserve: {slots: %d, replicas: %d}
-
+                %s
                                  slots  utilization  predicted p99
                 all replicas   %7d  %10.0f%%  %10.1f ms
                 after failure  %7d  %10.0f%%  %10.1f ms
 
-                A request that is running on a worker when it stops takes about %.0f ms%s.""",
+                A request that is running on a worker when it stops takes about %.0f ms%s.%s""",
                 plan.slots(),
                 plan.replicas(),
-                plan.slots(),
-                100 * plan.busySlots() / plan.slots(),
+                memoryMib == 0 ? "" : "memory: " + memoryMib + "MiB\n",
+                plan.usableSlots(),
+                100 * plan.busySlots() / plan.usableSlots(),
                 plan.p99Nanos() / 1e6,
                 plan.survivingSlots(),
                 100 * plan.busySlots() / plan.survivingSlots(),
                 plan.p99AfterFailureNanos() / 1e6,
                 plan.hedgedLatencyNanos() / 1e6,
-                plan.hedgedLatencyNanos() > budget.toNanos() ? ", which is over the budget whatever the reserve" : "");
+                plan.hedgedLatencyNanos() > budget.toNanos() ? ", which is over the budget whatever the reserve" : "",
+                profileFile == null && serviceP99 == null
+                        ? "\nThis assumes that all requests take equally long. If they do not, give --profile."
+                        : "");
     }
 }

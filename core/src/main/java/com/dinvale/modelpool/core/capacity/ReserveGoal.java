@@ -7,14 +7,12 @@ import com.dinvale.modelpool.api.InvalidInputException;
  * What a critical model's reserve must sustain.
  *
  * @param rate Poisson arrivals per second
- * @param serviceP99Nanos the 99th percentile of the service time; equal to {@code serviceNanos} if it is constant
  * @param failureShare the share of the model's replicas that fail at once
  * @param maxUtilization the limit on the busy share of the surviving slots, as a margin for errors in the other values
  */
 public record ReserveGoal(
         double rate,
-        long serviceNanos,
-        long serviceP99Nanos,
+        ServiceTimes serviceTimes,
         long budgetNanos,
         double failureShare,
         int slotsPerReplica,
@@ -24,11 +22,6 @@ public record ReserveGoal(
 
     public ReserveGoal {
         require(rate > 0 && Double.isFinite(rate), "rate is " + rate + "; expected a number above 0");
-        require(serviceNanos > 0, "service time is " + Durations.formatNanos(serviceNanos) + "; expected more than 0");
-        require(
-                serviceP99Nanos >= serviceNanos,
-                "service p99 " + Durations.formatNanos(serviceP99Nanos) + " is below the mean service time "
-                        + Durations.formatNanos(serviceNanos));
         require(
                 failureShare >= 0 && failureShare <= 0.9,
                 "failure share is " + failureShare + "; expected 0 to 0.9, such as 0.1 for 10%");
@@ -38,13 +31,14 @@ public record ReserveGoal(
         require(
                 maxUtilization >= 0.1 && maxUtilization <= 1,
                 "max utilization is " + maxUtilization + "; expected 0.1 to 1");
+        long serviceP99Nanos = (long) serviceTimes.getPercentileNanos(99);
         require(
                 budgetNanos > serviceP99Nanos + 2.0 * roundTripNanos,
-                "p99 budget " + Durations.formatNanos(budgetNanos) + " must exceed the service time "
-                        + Durations.formatNanos(serviceP99Nanos) + " plus two round trips of "
+                "p99 budget " + Durations.formatNanos(budgetNanos) + " must exceed the p99 of the service time, "
+                        + Durations.formatNanos(serviceP99Nanos) + ", plus two round trips of "
                         + Durations.formatNanos(roundTripNanos));
         require(
-                rate * (serviceNanos + (double) roundTripNanos) / 1e9 <= MAX_BUSY_SLOTS,
+                rate * (serviceTimes.getMeanNanos() + (double) roundTripNanos) / 1e9 <= MAX_BUSY_SLOTS,
                 "rate " + rate + " would keep more than " + MAX_BUSY_SLOTS + " slots busy");
     }
 

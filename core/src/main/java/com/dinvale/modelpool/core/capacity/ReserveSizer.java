@@ -1,18 +1,16 @@
 package com.dinvale.modelpool.core.capacity;
 
 /**
- * Sizes a critical model's exclusive reserve. Start-or-refuse makes the slots behave like one queue with many servers, so
- * the wait follows Erlang C, with the Allen-Cunneen correction for the service time's variation. Overflow onto shared
- * slots is not counted on.
+ * Sizes a critical model's reserve. Start-or-refuse makes the slots behave like one queue with many servers, so the wait
+ * follows Erlang C, with the Allen-Cunneen correction for the service time's variation. Exclusive slots cover the traffic,
+ * and further replicas cover a failure by preempting shared slots.
  */
-public final class ReservePlanner {
+public final class ReserveSizer {
     private static final double TAIL_PROBABILITY = 0.01;
-    /** The 99th percentile of the standard normal distribution. */
-    private static final double P99_DEVIATIONS = 2.326;
-
     private static final long DETECTION_MARGIN_NANOS = 5_000_000;
+    private static final long RESOLUTION_NANOS = 10_000;
 
-    private ReservePlanner() {}
+    private ReserveSizer() {}
 
     public static ReservePlan planReserve(ReserveGoal goal) {
         double busySlots = computeBusySlots(goal);
@@ -24,16 +22,20 @@ public final class ReservePlanner {
         while (countSurvivingSlots(goal, replicas) < requiredSlots) {
             replicas++;
         }
-        int slots = replicas * goal.slotsPerReplica();
+        int usableSlots = replicas * goal.slotsPerReplica();
         int survivingSlots = countSurvivingSlots(goal, replicas);
+        ServiceTimes times = goal.serviceTimes();
         return new ReservePlan(
-                slots,
+                requiredSlots,
                 replicas,
+                usableSlots,
                 busySlots,
                 survivingSlots,
-                predictP99Nanos(goal, slots),
+                predictP99Nanos(goal, usableSlots),
                 predictP99Nanos(goal, survivingSlots),
-                goal.serviceP99Nanos() + goal.serviceNanos() + 3 * goal.roundTripNanos() + DETECTION_MARGIN_NANOS);
+                (long) (times.getPercentileNanos(99) + times.getMeanNanos())
+                        + 3 * goal.roundTripNanos()
+                        + DETECTION_MARGIN_NANOS);
     }
 
     /** Returns the p99 at the client with {@code slotCount} slots, or {@link Long#MAX_VALUE} if they cannot keep up. */
@@ -42,14 +44,29 @@ public final class ReservePlanner {
         if (slotCount <= busySlots) {
             return Long.MAX_VALUE;
         }
-        double variation = (goal.serviceP99Nanos() - goal.serviceNanos()) / P99_DEVIATIONS / goal.serviceNanos();
-        double tailLogarithm = Math.log(computeWaitProbability(slotCount, busySlots) / TAIL_PROBABILITY);
+        ServiceTimes times = goal.serviceTimes();
+        double holdingNanos = getHoldingNanos(goal);
+        double secondMoment = times.computeMean(nanos -> Math.pow((nanos + goal.roundTripNanos()) / holdingNanos, 2));
         // Of the requests that wait, most wait only for the first of the running ones, whose remaining times are
-        // uniform; the Allen-Cunneen factor of one half applies to the rest of the queue.
-        double meanWaitNanos = getHoldingNanos(goal)
-                * ((1 + variation * variation) / 2 * busySlots / slotCount / (slotCount - busySlots)
-                        + 0.5 / (slotCount + 1));
-        return goal.serviceP99Nanos() + 2 * goal.roundTripNanos() + (long) (Math.max(0, tailLogarithm) * meanWaitNanos);
+        // uniform; the Allen-Cunneen factor applies to the rest of the queue.
+        double meanWaitNanos = holdingNanos
+                * (secondMoment / 2 * busySlots / slotCount / (slotCount - busySlots) + 0.5 / (slotCount + 1));
+        double waitProbability = computeWaitProbability(slotCount, busySlots);
+
+        // A request's wait is exponential, and independent of its own service time.
+        double lowNanos = times.getPercentileNanos(99);
+        double highNanos = times.getPercentileNanos(100) - meanWaitNanos * Math.log(TAIL_PROBABILITY);
+        while (highNanos - lowNanos > Math.max(RESOLUTION_NANOS, 2 * Math.ulp(highNanos))) {
+            double limitNanos = (lowNanos + highNanos) / 2;
+            double lateShare = times.computeMean(
+                    nanos -> nanos > limitNanos ? 1 : waitProbability * Math.exp((nanos - limitNanos) / meanWaitNanos));
+            if (lateShare > TAIL_PROBABILITY + 1e-12) {
+                lowNanos = limitNanos;
+            } else {
+                highNanos = limitNanos;
+            }
+        }
+        return (long) lowNanos + 2 * goal.roundTripNanos();
     }
 
     /** The Erlang C formula, through the stable recursion for Erlang B. */
@@ -63,7 +80,7 @@ public final class ReservePlanner {
 
     /** A slot is taken for the service time, and stays idle for up to a round trip between requests. */
     private static double getHoldingNanos(ReserveGoal goal) {
-        return (double) goal.serviceNanos() + goal.roundTripNanos();
+        return goal.serviceTimes().getMeanNanos() + goal.roundTripNanos();
     }
 
     private static double computeBusySlots(ReserveGoal goal) {

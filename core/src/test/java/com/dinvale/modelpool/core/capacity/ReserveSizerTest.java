@@ -9,14 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReservePlannerTest {
+class ReserveSizerTest {
     private static final long MILLISECOND = 1_000_000;
 
     private static ReserveGoal createGoal(double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
         return new ReserveGoal(
                 rate,
-                30 * MILLISECOND,
-                30 * MILLISECOND,
+                ServiceTimes.fitLogNormal(30 * MILLISECOND, 30 * MILLISECOND),
                 budgetMillis * MILLISECOND,
                 failureShare,
                 slotsPerReplica,
@@ -26,8 +25,8 @@ class ReservePlannerTest {
 
     @Test
     void waitProbabilityMatchesClosedForms() {
-        assertThat(ReservePlanner.computeWaitProbability(1, 0.7)).isCloseTo(0.7, within(1e-12));
-        assertThat(ReservePlanner.computeWaitProbability(2, 1)).isCloseTo(1.0 / 3, within(1e-12));
+        assertThat(ReserveSizer.computeWaitProbability(1, 0.7)).isCloseTo(0.7, within(1e-12));
+        assertThat(ReserveSizer.computeWaitProbability(2, 1)).isCloseTo(1.0 / 3, within(1e-12));
     }
 
     @ParameterizedTest
@@ -36,12 +35,23 @@ class ReservePlannerTest {
             double rate, long budgetMillis, double failureShare, int slotsPerReplica) {
         ReserveGoal goal = createGoal(rate, budgetMillis, failureShare, slotsPerReplica);
 
-        ReservePlan plan = ReservePlanner.planReserve(goal);
+        ReservePlan plan = ReserveSizer.planReserve(goal);
 
         assertThat(plan.p99AfterFailureNanos()).isBetween(plan.p99Nanos(), goal.budgetNanos());
-        assertThat(plan.slots() - plan.survivingSlots()).isGreaterThanOrEqualTo((int) (plan.slots() * failureShare));
-        assertThat(ReservePlanner.predictP99Nanos(goal, plan.survivingSlots() - slotsPerReplica))
+        assertThat(plan.usableSlots() - plan.survivingSlots())
+                .isGreaterThanOrEqualTo((int) (plan.usableSlots() * failureShare));
+        assertThat(ReserveSizer.predictP99Nanos(goal, plan.slots())).isLessThanOrEqualTo(goal.budgetNanos());
+        assertThat(ReserveSizer.predictP99Nanos(goal, plan.slots() - 1)).isGreaterThan(goal.budgetNanos());
+        assertThat(ReserveSizer.predictP99Nanos(goal, plan.survivingSlots() - slotsPerReplica))
                 .isGreaterThan(goal.budgetNanos());
+    }
+
+    @Test
+    void logNormalFitKeepsTheMeanAndTheP99() {
+        ServiceTimes times = ServiceTimes.fitLogNormal(30 * MILLISECOND, 90 * MILLISECOND);
+
+        assertThat(times.getMeanNanos() / MILLISECOND).isCloseTo(30, within(0.5));
+        assertThat(times.getPercentileNanos(99) / MILLISECOND).isCloseTo(90, within(1.0));
     }
 
     @Test

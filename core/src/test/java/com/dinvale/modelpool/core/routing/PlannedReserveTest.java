@@ -1,0 +1,66 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.capacity.ReserveGoal;
+import com.dinvale.modelpool.core.capacity.ReservePlan;
+import com.dinvale.modelpool.core.capacity.ReserveSizer;
+import com.dinvale.modelpool.core.capacity.ServiceTimes;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The production router and slots, with only the slots that survive a failure of a planned reserve. */
+class PlannedReserveTest {
+    private final VirtualPool pool = new VirtualPool(4, true, 1);
+
+    @ParameterizedTest
+    @CsvSource({"3000, 180, 300", "3000, 40, 300", "3000, 45, 3000", "300, 60, 300", "300, 180, 300", "30, 100, 300"})
+    void plannedReserveHoldsItsBudget(double rate, long budgetMillis, long roundTripMicros) {
+        assertBudgetHolds(rate, budgetMillis, roundTripMicros, 30 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"650, 15, 120", "3000, 15, 120", "100, 30, 100", "300, 3, 150", "300, 50, 60"})
+    void plannedReserveHoldsItsBudgetForShortAndLongRequests(double rate, int longPercent, long longMillis) {
+        assertBudgetHolds(
+                rate,
+                180,
+                300,
+                IntStream.range(0, 100)
+                        .mapToDouble(index -> (double) ((index < longPercent ? longMillis : 30) * MILLISECOND))
+                        .toArray());
+    }
+
+    private void assertBudgetHolds(double rate, long budgetMillis, long roundTripMicros, double... samplesNanos) {
+        ReservePlan plan = ReserveSizer.planReserve(new ReserveGoal(
+                rate,
+                new ServiceTimes(samplesNanos),
+                budgetMillis * MILLISECOND,
+                0.1,
+                1,
+                roundTripMicros * 1000,
+                0.95));
+        pool.oneWayNanos = () -> roundTripMicros * 500;
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < plan.survivingSlots(); index++) {
+            pool.addWorker(1)
+                    .addReplica("model", 1, 0, () -> (long) samplesNanos[pool.random.nextInt(samplesNanos.length)]);
+        }
+        int endSecond = (int) (30_000 / rate);
+
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy((endSecond + 1) * SECOND);
+
+        System.out.println("PLAN " + rate + " " + plan + " " + traffic.getLatencyMillis(0.99, 1, endSecond) + " "
+                + traffic.getSuccessRatio(1, endSecond) + " hedged "
+                + pool.countAttempts("model", ModelStatistics.AttemptEvent.HEDGED)
+                + traffic.requests.stream()
+                        .collect(java.util.stream.Collectors.groupingBy(
+                                r -> r.getStatus(), java.util.stream.Collectors.counting())));
+        assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
+    }
+}
