@@ -103,31 +103,11 @@ public final class InferCommand implements Callable<Integer> {
     }
 
     private List<Tensor> readInputs(RequestCodec codec) {
-        if (input.requestFile == null) {
-            byte[] element = input.dataFile != null
-                    ? readFile(input.dataFile)
-                    : Objects.requireNonNull(input.text).getBytes(UTF_8);
-            return List.of(Tensor.createBytes(inputName, element));
+        if (input.requestFile != null) {
+            return InputFiles.readRequest(input.requestFile, codec);
         }
-        ByteBuf body = Unpooled.wrappedBuffer(readFile(input.requestFile));
-        codec.readHead(body);
-        ByteBuf batch = codec.decodeInputs(body, UnpooledByteBufAllocator.DEFAULT);
-        try {
-            return TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)));
-        } finally {
-            batch.release();
-        }
-    }
-
-    private static byte[] readFile(Path file) {
-        try (InputStream stream = Files.newInputStream(file)) {
-            byte[] contents = stream.readNBytes(Limits.MAX_REQUEST_BYTES + 1);
-            if (contents.length > Limits.MAX_REQUEST_BYTES) {
-                throw new InvalidInputException(file + " exceeds the limit of " + Limits.MAX_REQUEST_BYTES + " bytes");
-            }
-            return contents;
-        } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
-        }
+        return input.dataFile != null
+                ? InputFiles.readData(input.dataFile, inputName)
+                : List.of(Tensor.createBytes(inputName, Objects.requireNonNull(input.text).getBytes(UTF_8)));
     }
 }
