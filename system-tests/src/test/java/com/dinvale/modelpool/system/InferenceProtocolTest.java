@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Unmodified third-party clients, bad input and floods, against one cluster. Needs curl, grpcurl and tritonclient. */
 class InferenceProtocolTest {
@@ -190,6 +192,36 @@ class InferenceProtocolTest {
         assertThat(cluster.runCommand("measure", "served", "--duration", "300ms")
                         .requireSuccess())
                 .contains("p99");
+    }
+
+    @Test
+    void planReadsWhatMeasureHasMeasuredWithTheUsersFiles(@TempDir Path directory) throws IOException {
+        Path requestFile = Files.writeString(directory.resolve("request.json"), JSON_BODY);
+        Path dataFile = Files.writeString(directory.resolve("scan.jpg"), "scan");
+        String profile = cluster.runCommand(
+                        "measure",
+                        "slow",
+                        "-f",
+                        requestFile.toString(),
+                        "--data-file",
+                        dataFile.toString(),
+                        "--duration=1ms",
+                        "--json")
+                .requireSuccess();
+        JsonNode report = JsonMapper.shared().readTree(profile);
+        assertThat(report.path("result_count").asInt()).isEqualTo(2);
+        assertThat(report.at("/service_ms/p50").asDouble()).isGreaterThanOrEqualTo(100);
+
+        Path profileFile = Files.writeString(directory.resolve("profile.json"), "\uFEFF" + profile);
+        JsonNode plan = JsonMapper.shared()
+                .readTree(TestCluster.runModelpool(
+                                "plan", "--rate=100", "--p99=20s", "--profile=" + profileFile, "--json")
+                        .requireSuccess());
+        assertThat(plan.path("slots").asInt())
+                .isGreaterThan(10)
+                .isLessThan(plan.path("replicas").asInt());
+        assertThat(TestCluster.runModelpool("plan", "--rate=100", "--p99=20s", "--profile=" + requestFile))
+                .matches(result -> result.exitStatus() == 2 && result.errors().contains("service_samples_ms"));
     }
 
     @Test

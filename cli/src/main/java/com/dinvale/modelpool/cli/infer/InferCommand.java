@@ -3,24 +3,16 @@ package com.dinvale.modelpool.cli.infer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
-import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
-import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +78,7 @@ public final class InferCommand implements Callable<Integer> {
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
                     ByteBuf json = Unpooled.buffer();
+                    codec.setTrace(result.getTrace());
                     codec.encodeResult(result.digest(), result.outputs(), json);
                     System.out.writeBytes(ByteBufUtil.getBytes(json.writeByte('\n')));
                     System.out.flush();
@@ -108,6 +101,7 @@ public final class InferCommand implements Callable<Integer> {
         }
         return input.dataFile != null
                 ? InputFiles.readData(input.dataFile, inputName)
-                : List.of(Tensor.createBytes(inputName, Objects.requireNonNull(input.text).getBytes(UTF_8)));
+                : List.of(Tensor.createBytes(
+                        inputName, Objects.requireNonNull(input.text).getBytes(UTF_8)));
     }
 }

@@ -61,7 +61,10 @@ public final class MeasureCommand implements Callable<Integer> {
             description = "Files to send, each as the only element of a BYTES tensor.")
     List<Path> dataFiles = new ArrayList<>();
 
-    @Option(names = "--input-name", paramLabel = "NAME", description = "Name of that tensor. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--input-name",
+            paramLabel = "NAME",
+            description = "Name of that tensor. Default: ${DEFAULT-VALUE}.")
     String inputName = "input";
 
     @Option(
@@ -102,8 +105,8 @@ public final class MeasureCommand implements Callable<Integer> {
     /** Files are read for each request, so that any number of them fits in memory. */
     private List<Supplier<List<Tensor>>> listInputs() {
         List<Supplier<List<Tensor>>> inputs = new ArrayList<>();
-        requestFiles.forEach(
-                file -> inputs.add(() -> InputFiles.readRequest(file, new JsonCodec(model, "", JsonCodec.WHOLE_BODY))));
+        requestFiles.forEach(file ->
+                inputs.add(() -> InputFiles.readRequest(file, new JsonCodec(model, "", JsonCodec.WHOLE_BODY))));
         dataFiles.forEach(file -> inputs.add(() -> InputFiles.readData(file, inputName)));
         if (inputs.isEmpty()) {
             long inputBytes = ByteSizes.parseSize(inputSize);
@@ -124,13 +127,13 @@ public final class MeasureCommand implements Callable<Integer> {
             throws InterruptedException {
         long startNanos = System.nanoTime();
         for (int index = 0; index % step != 0 || System.nanoTime() - startNanos < duration.toNanos(); index++) {
-            InferenceRequest request =
-                    InferenceRequest.create(model, inputs.get(index % inputs.size()).get(), TIMEOUT);
+            InferenceRequest request = InferenceRequest.create(
+                    model, inputs.get(index % inputs.size()).get(), TIMEOUT);
             long sendNanos = System.nanoTime();
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
                     latencyNanos.recordValue(System.nanoTime() - sendNanos);
-                    serviceNanos.recordValue(result.getTrace().serviceNanos());
+                    serviceNanos.recordValue(1000 * result.getTrace().modelMicros());
                 }
                 case InferenceReply.Fallback fallback -> {
                     failureCounts.merge(fallback.failure().reason(), 1, Integer::sum);

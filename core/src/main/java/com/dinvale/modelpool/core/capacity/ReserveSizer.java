@@ -7,6 +7,10 @@ package com.dinvale.modelpool.core.capacity;
  */
 public final class ReserveSizer {
     private static final double TAIL_PROBABILITY = 0.01;
+
+    /** Against one central queue; journal/reserve-sizing.md has the comparison. */
+    private static final double DISPATCH_EFFICIENCY = 0.98;
+
     private static final long DETECTION_MARGIN_NANOS = 5_000_000;
     private static final long RESOLUTION_NANOS = 10_000;
 
@@ -38,15 +42,18 @@ public final class ReserveSizer {
                         + DETECTION_MARGIN_NANOS);
     }
 
-    /** Returns the p99 at the client with {@code slotCount} slots, or {@link Long#MAX_VALUE} if they cannot keep up. */
-    public static long predictP99Nanos(ReserveGoal goal, int slotCount) {
+    /** Returns the p99 at the client with {@code totalSlots}, or {@link Long#MAX_VALUE} if they cannot keep up. */
+    public static long predictP99Nanos(ReserveGoal goal, int totalSlots) {
+        ServiceTimes times = goal.serviceTimes();
+        double holdingNanos = getHoldingNanos(goal);
+        double secondMoment = times.computeMean(nanos -> Math.pow((nanos + goal.roundTripNanos()) / holdingNanos, 2));
+        // A request waits at one worker, and not in a central queue. With varying service times it may choose wrongly.
+        double variation = Math.sqrt(Math.max(0, secondMoment - 1));
+        int slotCount = (int) Math.round(totalSlots * DISPATCH_EFFICIENCY - Math.min(1, 2 * variation));
         double busySlots = computeBusySlots(goal);
         if (slotCount <= busySlots) {
             return Long.MAX_VALUE;
         }
-        ServiceTimes times = goal.serviceTimes();
-        double holdingNanos = getHoldingNanos(goal);
-        double secondMoment = times.computeMean(nanos -> Math.pow((nanos + goal.roundTripNanos()) / holdingNanos, 2));
         // Of the requests that wait, most wait only for the first of the running ones, whose remaining times are
         // uniform; the Allen-Cunneen factor applies to the rest of the queue.
         double meanWaitNanos = holdingNanos

@@ -55,12 +55,6 @@ class PlannedReserveTest {
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
         pool.clock.advanceBy((endSecond + 1) * SECOND);
 
-        System.out.println("PLAN " + rate + " " + plan + " " + traffic.getLatencyMillis(0.99, 1, endSecond) + " "
-                + traffic.getSuccessRatio(1, endSecond) + " hedged "
-                + pool.countAttempts("model", ModelStatistics.AttemptEvent.HEDGED)
-                + traffic.requests.stream()
-                        .collect(java.util.stream.Collectors.groupingBy(
-                                r -> r.getStatus(), java.util.stream.Collectors.counting())));
         assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
     }
 }
