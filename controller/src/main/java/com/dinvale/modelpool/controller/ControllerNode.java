@@ -17,13 +17,11 @@ import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.placement.PlacementMetrics;
 import com.dinvale.modelpool.controller.placement.PlacementService;
-import com.dinvale.modelpool.controller.placement.WorkerDirectoryService;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.controller.raft.RaftMember;
-import com.dinvale.modelpool.controller.transfer.TrackerService;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -146,11 +144,8 @@ public final class ControllerNode implements RunningNode {
                 next.getTerm(),
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
-        TrackerService tracker = new TrackerService(next);
-        WorkerDirectoryService directory = new WorkerDirectoryService(next, loop);
-        PlacementService placement =
-                new PlacementService(next, tracker::getCachingWorkers, directory, placementMetrics);
-        next.startServices(new FenceService(next), List.of(tracker, directory, placement));
+        PlacementService placement = new PlacementService(next, next, placementMetrics);
+        next.startServices(new FenceService(next), List.of(placement));
         PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();

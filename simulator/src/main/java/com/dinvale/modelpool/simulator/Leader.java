@@ -3,29 +3,48 @@ package com.dinvale.modelpool.simulator;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.leader.LeaderCore;
+import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.PolicyLog;
-import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.*;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.*;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One term of one controller: the production lease authority and planner, on the modelled log. */
-final class Leader implements PolicyLog {
+/** One term of one controller: the production lease authority and {@link LeaderCore}, on the modelled log. */
+final class Leader implements PolicyLog, LeaderHost {
     private static final long HEARTBEAT_NANOS = 500 * World.MILLISECOND;
 
     final NodeProcess process;
     private final World world;
     private final long term;
     private final Map<String, ControlLink.Session> sessions = new LinkedHashMap<>();
-    private final WorkerDirectory.Builder directory = WorkerDirectory.newBuilder();
     private final Queue<Runnable> writes = new ArrayDeque<>();
     private final List<Scheduler.Timer> timers = new ArrayList<>();
     private final PinnedReplicaChecker pinnedChecker = new PinnedReplicaChecker();
     private final LeaseAuthority authority;
-    private final Planner planner;
+    private final LeaderCore core;
     private ReplicatedState state;
     private boolean closed;
 
@@ -36,11 +55,8 @@ final class Leader implements PolicyLog {
         state = world.log.getState();
         authority = new LeaseAuthority(
                 this, world.bug == PlantedBug.SKIPPED_LEASE_WAIT ? createFastClock() : process, this::sendLeaseReply);
-        planner = new Planner(process, term, _ -> Set.of(), this::sendAssignment);
-        planner.applyPolicy(state.policy());
-        if (!world.workers.isEmpty()) {
-            timers.add(process.scheduleRepeating(Planner.ROUND_NANOS, planner::planRound));
-        }
+        core = new LeaderCore(
+                process, world.random, term, state.policy(), state.message().getWorkersList(), this);
         timers.add(process.scheduleRepeating(
                 HEARTBEAT_NANOS, () -> broadcastMessage(ControllerMessage.getDefaultInstance())));
         // Raft's own heartbeats end the term of a leader that is deposed or has no majority.
@@ -61,6 +77,10 @@ final class Leader implements PolicyLog {
         };
     }
 
+    LeaderCore getCore() {
+        return core;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -68,6 +88,7 @@ final class Leader implements PolicyLog {
     void close() {
         closed = true;
         authority.close();
+        core.close();
         timers.forEach(Scheduler.Timer::cancel);
     }
 
@@ -110,28 +131,17 @@ final class Leader implements PolicyLog {
                     .setPolicyUpdate(state.policy().createUpdate(PolicySnapshot.NONE))
                     .build());
         }
+        NodeHello.Builder hello = NodeHello.newBuilder().setNodeId(id);
         if (session.node instanceof WorkerNode) {
             pinnedChecker.recordNewSession(id);
-            planner.onWorkerConnected(id, WorkerNode.SPEC);
-            WorkerAddress address = WorkerAddress.newBuilder()
-                    .setWorkerId(id)
-                    .setLinkAddress(id)
-                    .build();
-            if (!directory.getAddedList().contains(address)) {
-                directory.addAdded(address);
-                broadcastMessage(ControllerMessage.newBuilder()
-                        .setWorkerDirectory(WorkerDirectory.newBuilder().addAdded(address))
-                        .build());
-            }
-        } else {
-            session.sendToNode(
-                    ControllerMessage.newBuilder().setWorkerDirectory(directory).build());
+            hello.setWorker(WorkerNode.SPEC.toBuilder().setLinkAddress(id).setArtifactAddress(id));
         }
+        core.onSessionOpened(hello.build());
     }
 
     void closeSession(ControlLink.Session session) {
         if (!closed && sessions.remove(session.node.id, session)) {
-            planner.onWorkerDisconnected(session.node.id);
+            core.onSessionClosed(session.node.id);
         }
     }
 
@@ -142,16 +152,12 @@ final class Leader implements PolicyLog {
         }
         if (message.hasLease()) {
             authority.onReport(id, message.getLease());
-        } else if (message.hasDemandReport()) {
-            planner.onDemandReport(id, message.getDemandReport());
-        } else {
-            if (message.hasWorkerReport()) {
-                pinnedChecker.recordReport(id, message.getWorkerReport(), term);
-                session.excerpts.recordReport(message.getWorkerReport());
-                sendExcerpt(session);
-            }
-            planner.onWorkerMessage(id, message);
+        } else if (message.hasWorkerReport()) {
+            pinnedChecker.recordReport(id, message.getWorkerReport(), term);
+            session.excerpts.recordReport(message.getWorkerReport());
+            sendExcerpt(session);
         }
+        core.onMessage(id, message);
     }
 
     private void sendLeaseReply(String gatewayId, LeaseReplyMessage reply) {
@@ -163,10 +169,12 @@ final class Leader implements PolicyLog {
                                         ? reply.toBuilder()
                                                 .setFencedRevision(Long.MAX_VALUE)
                                                 .build()
-                                        : reply));
+                                        : reply)
+                        .build());
     }
 
-    private void sendAssignment(String workerId, Assignment planned) {
+    @Override
+    public void sendAssignment(String workerId, Assignment planned) {
         Assignment assignment = world.bug == PlantedBug.EVICTED_PINNED_REPLICA
                 ? pinnedChecker.addPinnedEviction(workerId, planned)
                 : planned;
@@ -184,7 +192,8 @@ final class Leader implements PolicyLog {
             sendMessage(
                     workerId,
                     ControllerMessage.newBuilder()
-                            .setAssignment(session.excerpts.attachExcerpt(assignment, state.policy())));
+                            .setAssignment(session.excerpts.attachExcerpt(assignment, state.policy()))
+                            .build());
         }
     }
 
@@ -196,10 +205,31 @@ final class Leader implements PolicyLog {
         }
     }
 
-    private void sendMessage(String nodeId, ControllerMessage.Builder message) {
+    @Override
+    public void closeSession(String nodeId) {
         ControlLink.Session session = sessions.get(nodeId);
         if (session != null) {
-            session.sendToNode(message.build());
+            closeSession(session);
+        }
+    }
+
+    @Override
+    public void commitWorkerChanges(WorkerDirectory changes) {
+        queueWrite(() -> StateCommand.newBuilder().setWorkerChanges(changes).build(), _ -> {});
+    }
+
+    @Override
+    public void runRound(Runnable round) {
+        if (!world.workers.isEmpty()) {
+            round.run();
+        }
+    }
+
+    @Override
+    public void sendMessage(String nodeId, ControllerMessage message) {
+        ControlLink.Session session = sessions.get(nodeId);
+        if (session != null) {
+            session.sendToNode(message);
         }
     }
 
@@ -294,7 +324,7 @@ final class Leader implements PolicyLog {
                     .build());
             sessions.values().forEach(this::sendExcerpt);
             authority.onPolicy();
-            planner.applyPolicy(state.policy());
+            core.applyPolicy(state.policy());
         }
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
@@ -30,7 +31,8 @@ abstract class EditCommand extends ChangeCommand {
                 throw new InvalidInputException("the pool has no model '" + name + "'");
             }
             List<ModelPolicy> models = pool.models().stream()
-                    .map(model -> name == null || model.getName().equals(name) ? edit.apply(model) : model)
+                    .map(model ->
+                            name == null || model.getName().equals(name) ? dropInvalidCanary(edit.apply(model)) : model)
                     .toList();
             checkEdit(client, pool.models(), models);
             AdminReply reply = sendChange(
@@ -45,6 +47,14 @@ abstract class EditCommand extends ChangeCommand {
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
         }
+    }
+
+    /** A canary ends when its digest is revoked or becomes the active one. */
+    private static ModelPolicy dropInvalidCanary(ModelPolicy model) {
+        return ModelSchema.listDigests(model).contains(model.getCanaryDigest())
+                        && !model.getCanaryDigest().equals(model.getActiveDigest())
+                ? model
+                : model.toBuilder().clearCanaryDigest().clearCanaryPercent().build();
     }
 
     /** May refuse the edit before it is sent. */

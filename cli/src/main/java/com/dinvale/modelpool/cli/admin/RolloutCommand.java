@@ -4,7 +4,9 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -13,8 +15,14 @@ import tools.jackson.databind.JsonNode;
 /** Changes a model's active digest, and follows the replacement of its replicas. */
 @Command(
         name = "rollout",
-        description = "Start, follow or undo the change of a model's active digest.",
-        subcommands = {RolloutCommand.Start.class, RolloutStatusCommand.class, RolloutCommand.Undo.class})
+        description = "Start, follow or undo the change of a model's active digest, or hold it as a canary.",
+        subcommands = {
+            RolloutCommand.Start.class,
+            RolloutStatusCommand.class,
+            RolloutCommand.Promote.class,
+            RolloutCommand.Abort.class,
+            RolloutCommand.Undo.class
+        })
 public final class RolloutCommand {
     static JsonNode fetchRollout(AdminClient client, String name) {
         return client.getJson("/v1/rollouts/" + AdminCommand.encodeUriPart(name));
@@ -33,18 +41,77 @@ public final class RolloutCommand {
         @Option(names = "--approve", description = "Approve the digest in the same change.")
         boolean approve;
 
+        @Option(
+                names = "--percent",
+                paramLabel = "PERCENT",
+                description =
+                        "Hold the digest as a canary with this share of the requests, until 'rollout promote' or 'rollout abort'. Repeat it to change the share.")
+        @Nullable
+        Double percent;
+
         @Override
         protected void runCommand(AdminClient client) {
             String digest = Digests.parseDigest(digestText);
+            if (percent != null && !(percent >= 0 && percent <= 100)) {
+                throw new InvalidInputException("--percent is " + percent + "; expected a number from 0 to 100");
+            }
             editModels(client, name, "rollout start " + name, false, model -> {
                 if (!approve && !ModelSchema.listDigests(model).contains(digest)) {
                     throw new InvalidInputException(digest + " is not approved for " + name
                             + "; run 'modelpool approve' first, or add --approve");
                 }
-                return ApproveCommand.addApproval(model, digest).toBuilder()
-                        .setActiveDigest(digest)
-                        .build();
+                ModelPolicy.Builder edited = ApproveCommand.addApproval(model, digest).toBuilder();
+                if (percent == null) {
+                    return edited.setActiveDigest(digest).build();
+                }
+                if (model.getActiveDigest().isEmpty() || model.getActiveDigest().equals(digest)) {
+                    throw new InvalidInputException(
+                            "a canary needs another digest that is active for " + name + "; omit --percent");
+                }
+                return edited.setCanaryDigest(digest).setCanaryPercent(percent).build();
             });
+        }
+    }
+
+    private static ModelPolicy requireCanary(ModelPolicy model) {
+        if (model.getCanaryDigest().isEmpty()) {
+            throw new OperationFailedException(model.getName() + " has no canary; see 'modelpool rollout status'");
+        }
+        return model;
+    }
+
+    @Command(name = "promote", description = "Make the held canary the active digest.")
+    static final class Promote extends EditCommand {
+        @Parameters(paramLabel = "MODEL")
+        String name = "";
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            editModels(
+                    client,
+                    name,
+                    "rollout promote " + name,
+                    false,
+                    model -> requireCanary(model).toBuilder()
+                            .setActiveDigest(model.getCanaryDigest())
+                            .build());
+        }
+    }
+
+    @Command(name = "abort", description = "End the held canary and unload its replicas. Its digest stays approved.")
+    static final class Abort extends EditCommand {
+        @Parameters(paramLabel = "MODEL")
+        String name = "";
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            editModels(
+                    client,
+                    name,
+                    "rollout abort " + name,
+                    false,
+                    model ->
+                            requireCanary(model).toBuilder().clearCanaryDigest().build());
         }
     }
 

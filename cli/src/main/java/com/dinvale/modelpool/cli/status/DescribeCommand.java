@@ -59,9 +59,15 @@ public final class DescribeCommand extends AdminCommand {
                 "loading_refusal_rate",
                 "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
+        lines.add(formatSurge(model.path("surge")));
         JsonNode rollout = model.path("rollout");
         lines.add(formatLine(
                 "Rollout", rollout.path("reason").asString().isEmpty() ? "%s" : "%s: %s", rollout, "phase", "reason"));
+        JsonNode canary = model.path("canary");
+        if (canary.isObject()) {
+            String format = canary.path("reason").asString().isEmpty() ? "%s at %s%%, %s" : "%s at %s%%, %s: %s";
+            lines.add(formatLine("Canary", format, canary, "phase", "percent", "digest", "reason"));
+        }
         for (JsonNode digest : model.path("digests")) {
             boolean active = digest.path("digest").equals(rollout.path("active_digest"));
             lines.add(formatLine(
@@ -77,6 +83,25 @@ public final class DescribeCommand extends AdminCommand {
                 "age_seconds",
                 "message"));
         printResult(model, String.join("\n", lines));
+    }
+
+    private static String formatSurge(JsonNode surge) {
+        String line = formatLine(
+                "Surge",
+                "on the disks of %s of the %s workers that it could need",
+                surge,
+                "cached_copies",
+                "required_copies");
+        if (surge.path("pending_bytes").asLong(0) > 0) {
+            return line + "; " + StatusCommand.formatPending(surge);
+        }
+        if (!surge.path("prefetch").asBoolean(true)) {
+            return line + "; prefetch is off";
+        }
+        return surge.path("cached_copies").asInt(0)
+                        < surge.path("required_copies").asInt(0)
+                ? line + "; the other caches are full, or their prefetch has failed"
+                : line;
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

@@ -73,12 +73,17 @@ public final class StatusCommand extends AdminCommand {
                         .put(
                                 "offered/s",
                                 Math.round(model.at("/traffic/offered_rate").asDouble()))
+                        .put(
+                                "on_disk",
+                                model.at("/surge/cached_copies").asInt(0) + "/"
+                                        + model.at("/surge/required_copies").asInt(0))
                         .put("limit", model.path("limit").asString())
                         .put(
                                 "rollout",
                                 model.at("/rollout/blocked").asBoolean()
                                         ? "blocked"
-                                        : model.at("/rollout/phase").asString()));
+                                        : model.at("/rollout/phase").asString()
+                                                + (model.path("canary").isObject() ? "+canary" : "")));
         if (!rows.isEmpty()) {
             System.out.println();
             printTable(
@@ -91,6 +96,7 @@ public final class StatusCommand extends AdminCommand {
                     "loading",
                     "pinned",
                     "offered/s",
+                    "on_disk",
                     "limit",
                     "rollout");
         }
@@ -99,13 +105,20 @@ public final class StatusCommand extends AdminCommand {
         }
     }
 
+    /** Formats the {@code pending_bytes} and {@code remaining_seconds} of {@code progress}. */
+    static String formatPending(JsonNode progress) {
+        JsonNode seconds = progress.path("remaining_seconds");
+        return Math.ceilDiv(progress.path("pending_bytes").asLong(), 1 << 20) + " MiB to fetch"
+                + (seconds.isNumber() ? ", about " + seconds.asLong() + " s" : "");
+    }
+
     private static String formatSummary(JsonNode status, int modelCount) {
         long revision = status.path("revision").asLong();
         List<JsonNode> live = status.path("workers")
                 .valueStream()
                 .filter(worker -> worker.path("live").asBoolean())
                 .toList();
-        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s"
+        return "Leader %s, revision %s, %s%nWorkers: %s live, %s lost, %s cordoned, %s behind the revision%nModels: %s%nPrefetch: %s"
                 .formatted(
                         status.path("leader").asString(),
                         revision,
@@ -118,6 +131,9 @@ public final class StatusCommand extends AdminCommand {
                         live.stream()
                                 .filter(worker -> worker.path("revision").asLong() < revision)
                                 .count(),
-                        modelCount);
+                        modelCount,
+                        status.at("/prefetch/pending_bytes").asLong(0) > 0
+                                ? formatPending(status.path("prefetch"))
+                                : "nothing pending");
     }
 }

@@ -2,8 +2,8 @@ package com.dinvale.modelpool.controller.placement;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
-import com.dinvale.modelpool.core.placement.EventLog;
-import com.dinvale.modelpool.core.placement.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.controller.placement;
 
-import static com.dinvale.modelpool.core.placement.EventLog.formatKeyword;
+import static com.dinvale.modelpool.core.placement.state.EventLog.formatKeyword;
 
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
-import com.dinvale.modelpool.core.placement.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.time.Instant;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;

@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.controller.placement;
 
 import com.dinvale.modelpool.core.placement.ClusterInspector;
-import com.dinvale.modelpool.core.placement.EventLog;
 import com.dinvale.modelpool.core.placement.ModelView;
-import com.dinvale.modelpool.core.placement.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
@@ -80,7 +80,7 @@ public final class PlacementMetrics implements MeterBinder {
                                         "state",
                                         entry.getKey().state()),
                                 entry.getValue())));
-        List<ModelView> models = current.notableModels();
+        List<ModelView> models = current.models();
         setModelRows(
                 registry,
                 "reserve.missing.replicas",
@@ -98,9 +98,13 @@ public final class PlacementMetrics implements MeterBinder {
         setModelRows(
                 registry,
                 "rollout.stopped",
-                "1 while a rollout is halted or blocked",
+                "1 while a rollout or a held canary is halted, blocked or failed",
                 models,
-                model -> model.rollout().reason().isEmpty() ? 0 : 1);
+                model -> model.rollout().reason().isEmpty()
+                                && (model.canary() == null
+                                        || model.canary().reason().isEmpty())
+                        ? 0
+                        : 1);
     }
 
     private void bindFixedMeters(MeterRegistry registry) {
@@ -115,6 +119,10 @@ public final class PlacementMetrics implements MeterBinder {
         Gauge.builder(PREFIX + "longest.round", () -> maxRoundNanos / 1e9)
                 .baseUnit("seconds")
                 .description("The longest planning round of the last one to two minutes")
+                .register(registry);
+        Gauge.builder(PREFIX + "prefetch.pending", () -> summary.pendingPrefetchBytes())
+                .baseUnit("bytes")
+                .description("Artifact bytes that remain to be put on disks ahead of demand")
                 .register(registry);
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             FunctionCounter.builder(

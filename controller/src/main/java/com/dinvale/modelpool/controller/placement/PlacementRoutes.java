@@ -5,6 +5,7 @@ import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.core.leader.LeaderCore;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;
 import com.dinvale.modelpool.core.placement.ModelView;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,19 +34,21 @@ final class PlacementRoutes {
 
     private final LeaderContext context;
     private final Planner planner;
-    private final ClusterInspector inspector;
-    private final Consumer<String> workerRemover;
+    private final LeaderCore core;
 
-    record StatusView(long revision, String leader, boolean settled, Iterator<ObjectNode> workers) {}
+    record StatusView(
+            long revision,
+            String leader,
+            boolean settled,
+            ClusterInspector.PrefetchView prefetch,
+            Iterator<ObjectNode> workers) {}
 
     record ModelsView(int modelCount, Iterator<ModelView> models) {}
 
-    /** {@code workerRemover} forgets the lost worker with that id. */
-    PlacementRoutes(LeaderContext context, Planner planner, Consumer<String> workerRemover) {
+    PlacementRoutes(LeaderContext context, LeaderCore core) {
         this.context = context;
-        this.planner = planner;
-        this.workerRemover = workerRemover;
-        inspector = planner.createInspector();
+        this.core = core;
+        planner = core.getPlanner();
     }
 
     void registerRoutes(AdminRoutes routes) {
@@ -61,6 +63,7 @@ final class PlacementRoutes {
                 routes,
                 "/v1/workers/{id}",
                 request -> PlacementJson.createWorker(getWorker(request.getParameter("id")), true));
+        routes.addRoute("POST", "/v1/models/{name}/load", this::requestReplica);
         routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
         routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
         routes.addRoute("DELETE", "/v1/workers/{id}", this::removeWorker);
@@ -77,18 +80,19 @@ final class PlacementRoutes {
     /** Only copies the planner's state; the JSON of each worker is created as it is written, off the loop. */
     private StatusView getStatus(AdminRequest request) {
         boolean withReplicas = !request.hasFlag("omit_replicas");
-        List<WorkerView> workers = inspector.listWorkers();
+        List<WorkerView> workers = planner.createInspector().listWorkers();
         return new StatusView(
                 context.getPolicy().getRevision(),
                 context.getLeaderId(),
                 planner.isSettled(),
+                planner.createInspector().describePrefetches(),
                 workers.stream()
                         .map(worker -> PlacementJson.createWorker(worker, withReplicas))
                         .iterator());
     }
 
     private ModelsView listModels(AdminRequest request) {
-        List<ModelView> models = inspector.listModels();
+        List<ModelView> models = planner.createInspector().listModels();
         Stream<ModelView> selected = request.findParameter("notable") == null
                 ? models.stream()
                 : models.stream().sorted(MOST_NOTABLE_FIRST).limit(request.getLong("notable", 0));
@@ -97,20 +101,27 @@ final class PlacementRoutes {
 
     private static boolean needsAttention(ModelView model) {
         return !model.limit().equals("none")
-                || !model.rollout().phase().equals("complete")
+                || !List.of("complete", "unloaded").contains(model.rollout().phase())
+                || model.canary() != null
                 || model.reserve().readyReplicas() < model.reserve().replicas();
     }
 
     private ModelView describeModel(String name) {
-        ModelView model = inspector.findModel(name);
+        ModelView model = planner.createInspector().findModel(name);
         if (model == null) {
             throw new AdminException(404, "the pool has no model named '" + name + "'");
         }
         return model;
     }
 
+    private CompletableFuture<?> requestReplica(AdminRequest request) {
+        ModelView model = describeModel(request.getParameter("name"));
+        planner.requestReplica(model.name());
+        return CompletableFuture.completedFuture(model);
+    }
+
     private WorkerView getWorker(String id) {
-        WorkerView worker = inspector.findWorker(id);
+        WorkerView worker = planner.createInspector().findWorker(id);
         if (worker == null) {
             requireDiscovered();
             throw new AdminException(404, "the leader knows no worker with id '" + id + "'");
@@ -138,7 +149,7 @@ final class PlacementRoutes {
         if (!cordoned.add(id)) {
             return policy;
         }
-        String brokenReserve = inspector.findBrokenReserve(cordoned);
+        String brokenReserve = planner.createInspector().findBrokenReserve(cordoned);
         if (brokenReserve != null) {
             throw new AdminException(409, "draining " + id + " would break a reserve: " + brokenReserve);
         }
@@ -154,11 +165,11 @@ final class PlacementRoutes {
     private CompletableFuture<?> removeWorker(AdminRequest request) {
         String id = request.getParameter("id");
         requireKnown(id);
-        WorkerView worker = inspector.findWorker(id);
+        WorkerView worker = planner.createInspector().findWorker(id);
         if (worker != null && worker.live()) {
             throw new AdminException(409, "worker " + id + " is live; drain and stop it first");
         }
-        workerRemover.accept(id);
+        core.removeWorker(id);
         return removeCordon(request.author(), "remove worker " + id, id);
     }
 

@@ -3,55 +3,57 @@ package com.dinvale.modelpool.controller.placement;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
-import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
-import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.LeaderService;
 import com.dinvale.modelpool.controller.NodeSession;
+import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.core.leader.LeaderCore;
+import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
-import com.dinvale.modelpool.core.placement.PlacementEvent;
 import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.core.policy.Author;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects the {@link Planner} to the leader's sessions. */
+/** Connects the {@link LeaderCore} of one term to the leader's sessions, log, admin routes and metrics. */
 public final class PlacementService implements LeaderService {
     private static final long SUMMARY_PERIOD_NANOS = 1_000_000_000;
-
     private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
 
     private final LeaderContext context;
+    private final StateWriter writer;
     private final PlacementMetrics metrics;
+    private final LeaderCore core;
+    private final Planner planner;
     private final Scheduler.Timer summaryTimer;
     private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<>();
-    private final Planner planner;
-    private final Scheduler.Timer roundTimer;
-    private final Map<String, NodeSession> workerSessions = new HashMap<>();
-    private final Set<NodeSession> gatewaySessions = new LinkedHashSet<>();
-    private final WorkerDirectoryService directory;
+    private final Map<String, NodeSession> sessionsById = new HashMap<>();
 
-    /** {@code cachingWorkers} returns the ids of the workers that have a digest on disk. */
-    public PlacementService(
-            LeaderContext context,
-            Function<String, Set<String>> cachingWorkers,
-            WorkerDirectoryService directory,
-            PlacementMetrics metrics) {
+    public PlacementService(LeaderContext context, StateWriter writer, PlacementMetrics metrics) {
         this.context = context;
-        this.directory = directory;
+        this.writer = writer;
         this.metrics = metrics;
-        planner = new Planner(context.getScheduler(), context.getTerm(), cachingWorkers, this::sendAssignment);
-        planner.applyPolicy(context.getPolicy());
-        roundTimer = context.getScheduler().scheduleRepeating(Planner.ROUND_NANOS, this::runRound);
+        core = new LeaderCore(
+                context.getScheduler(),
+                new SplittableRandom(),
+                context.getTerm(),
+                context.getPolicy(),
+                writer.getState().message().getWorkersList(),
+                new Host());
+        planner = core.getPlanner();
         summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
@@ -60,71 +62,36 @@ public final class PlacementService implements LeaderService {
         return planner.getLiveWorkers();
     }
 
-    /** Returns whether workers may still be on their way to this leader, so that {@link #getLiveWorkers} is partial. */
-    public boolean isDiscovering() {
-        return planner.isDiscovering();
-    }
-
     @Override
     public void registerRoutes(AdminRoutes routes) {
-        new PlacementRoutes(context, planner, this::removeWorker).registerRoutes(routes);
+        new PlacementRoutes(context, core).registerRoutes(routes);
     }
 
     @Override
     public void onSessionOpened(NodeSession session) {
-        NodeHello hello = session.getHello();
-        if (hello.hasWorker()) {
-            workerSessions.put(hello.getNodeId(), session);
-            planner.onWorkerConnected(hello.getNodeId(), hello.getWorker());
-
-        } else if (hello.hasGateway()) {
-            gatewaySessions.add(session);
-        }
+        sessionsById.put(session.getHello().getNodeId(), session);
+        core.onSessionOpened(session.getHello());
     }
 
     @Override
     public void onMessage(NodeSession session, NodeMessage message) {
-        if (session.getHello().hasWorker()) {
-            planner.onWorkerMessage(session.getHello().getNodeId(), message);
-        } else if (message.hasDemandReport()) {
-            planner.onDemandReport(session.getHello().getNodeId(), message.getDemandReport());
-        }
+        core.onMessage(session.getHello().getNodeId(), message);
     }
 
     @Override
     public void onSessionClosed(NodeSession session) {
-        gatewaySessions.remove(session);
-        if (workerSessions.remove(session.getHello().getNodeId(), session)) {
-            planner.onWorkerDisconnected(session.getHello().getNodeId());
+        if (sessionsById.remove(session.getHello().getNodeId(), session)) {
+            core.onSessionClosed(session.getHello().getNodeId());
         }
     }
 
     @Override
     public void onPolicy(PolicySnapshot policy) {
-        planner.applyPolicy(policy);
-    }
-
-    private void runRound() {
-        long startNanos = context.getScheduler().getNanos();
-        boolean wasDiscovering = planner.isDiscovering();
-        planner.planRound();
-        if (wasDiscovering && !planner.isDiscovering()) {
-            LOG.info("planning begins with {} workers", workerSessions.size());
-        }
-        metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos);
-        BlockedModels blocked = planner.pollBlockedModels();
-        if (blocked != null) {
-            sendToGateways(
-                    ControllerMessage.newBuilder().setBlockedModels(blocked).build());
-        }
+        core.applyPolicy(policy);
     }
 
     private void publishSummary() {
-        ClusterInspector inspector = planner.createInspector();
-        inspector
-                .listLostWorkers(WorkerDirectoryService.LOST_WORKER_RETENTION_NANOS)
-                .forEach(this::removeWorker);
-        metrics.setSummary(inspector.createSummary());
+        metrics.setSummary(planner.createInspector().createSummary());
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             long count = planner.getEvents().getCount(kind);
             metrics.addEvents(kind, count - publishedEventCounts.getOrDefault(kind, 0L));
@@ -132,31 +99,58 @@ public final class PlacementService implements LeaderService {
         }
     }
 
-    /** A silent worker's session is closed too, so that it says hello again if it returns. */
-    private void removeWorker(String workerId) {
-        NodeSession session = workerSessions.remove(workerId);
-        if (session != null) {
-            session.close();
-        }
-        planner.removeWorker(workerId);
-        directory.removeWorker(workerId);
-    }
-
-    private void sendToGateways(ControllerMessage message) {
-        List.copyOf(gatewaySessions).forEach(session -> session.send(message));
-    }
-
-    private void sendAssignment(String workerId, Assignment assignment) {
-        NodeSession session = workerSessions.get(workerId);
-        if (session != null) {
-            session.sendAssignment(assignment);
-        }
-    }
-
     @Override
     public void close() {
-        roundTimer.cancel();
+        core.close();
         summaryTimer.cancel();
         metrics.setSummary(ClusterInspector.Summary.EMPTY);
+    }
+
+    private final class Host implements LeaderHost {
+        @Override
+        public void sendMessage(String nodeId, ControllerMessage message) {
+            useSession(nodeId, session -> session.send(message));
+        }
+
+        @Override
+        public void sendAssignment(String workerId, Assignment assignment) {
+            useSession(workerId, session -> session.sendAssignment(assignment));
+        }
+
+        @Override
+        public void closeSession(String nodeId) {
+            useSession(nodeId, NodeSession::close);
+        }
+
+        private void useSession(String nodeId, Consumer<NodeSession> action) {
+            NodeSession session = sessionsById.get(nodeId);
+            if (session != null) {
+                action.accept(session);
+            }
+        }
+
+        @Override
+        public void commitWorkerChanges(WorkerDirectory changes) {
+            writer.commitChange(
+                    Author.SYSTEM,
+                    state -> changes.getRemovedWorkerIdsCount() == 0
+                                    && new HashSet<>(state.message().getWorkersList())
+                                            .containsAll(changes.getAddedList())
+                            ? null
+                            : StateCommand.newBuilder().setWorkerChanges(changes));
+        }
+
+        @Override
+        public void runRound(Runnable round) {
+            long startNanos = context.getScheduler().getNanos();
+            boolean wasDiscovering = planner.isDiscovering();
+            round.run();
+            if (wasDiscovering && !planner.isDiscovering()) {
+                LOG.info(
+                        "planning begins with {} workers",
+                        planner.getLiveWorkers().size());
+            }
+            metrics.recordRound(startNanos, context.getScheduler().getNanos() - startNanos);
+        }
     }
 }

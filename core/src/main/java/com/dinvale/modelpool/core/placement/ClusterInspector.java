@@ -2,11 +2,24 @@ package com.dinvale.modelpool.core.placement;
 
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.rules.DrainCheck;
+import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,124 +35,156 @@ public final class ClusterInspector {
             long revision,
             List<ReplicaStatus> replicas) {}
 
+    /** The prefetches of all models. {@code fetchedBytes} counts from this leader's election. */
+    public record PrefetchView(
+            int pendingCopies,
+            long pendingBytes,
+            long fetchedBytes,
+            @Nullable Long remainingSeconds) {}
+
     /** A replica class and a replica state, as keywords. */
     public record ReplicaKind(String replicaClass, String state) {}
 
-    /** Counts for metrics. {@code notableModels} are critical, lack part of their reserve, or have a stopped rollout. */
+    /** Counts for metrics. {@code models} are those that are critical, lack part of their reserve, or have stopped. */
     public record Summary(
             Map<String, Integer> workersByState,
             Map<ReplicaKind, Integer> replicasByKind,
-            List<ModelView> notableModels) {
-        public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of());
+            List<ModelView> models,
+            long pendingPrefetchBytes) {
+        public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of(), 0);
     }
 
-    private final ClusterState cluster;
+    private final ClusterState state;
+    private final PrefetchPlan prefetchPlan;
 
-    ClusterInspector(ClusterState cluster) {
-        this.cluster = cluster;
+    ClusterInspector(ClusterState state, PrefetchPlan prefetchPlan) {
+        this.state = state;
+        this.prefetchPlan = prefetchPlan;
     }
 
     /** Omits a worker between its hello and its first report, when its replicas are unknown. */
     public List<WorkerView> listWorkers() {
-        return cluster.workers.stream()
-                .filter(worker -> worker.lost || worker.lastReport != null || !worker.replicas.isEmpty())
-                .map(ClusterInspector::createView)
+        return state.getOccupancies().stream()
+                .filter(occupancy -> occupancy.getWorker().isLost()
+                        || occupancy.getWorker().findLastReport() != null
+                        || !occupancy.getReplicas().isEmpty())
+                .map(ClusterInspector::describeWorker)
                 .toList();
     }
 
     public @Nullable WorkerView findWorker(String id) {
-        WorkerState worker = cluster.workersById.get(id);
-        return worker == null ? null : createView(worker);
+        Occupancy occupancy = state.findOccupancy(id);
+        return occupancy == null ? null : describeWorker(occupancy);
     }
 
     public List<ModelView> listModels() {
-        return cluster.modelsByName.values().stream().map(this::describeModel).toList();
+        return state.getPolicy().getPolicy().getModelsList().stream()
+                .map(model -> Objects.requireNonNull(findModel(model.getName())))
+                .toList();
     }
 
     public @Nullable ModelView findModel(String name) {
-        ModelState model = cluster.modelsByName.get(name);
+        ModelState model = state.findModel(name);
         return model == null ? null : describeModel(model);
+    }
+
+    public PrefetchView describePrefetches() {
+        return new PrefetchView(
+                prefetchPlan.pendingCopies(),
+                prefetchPlan.pendingBytes(),
+                state.getArtifacts().getPrefetchedBytes(),
+                estimatePrefetchSeconds(prefetchPlan.pendingBytes()));
+    }
+
+    private @Nullable Long estimatePrefetchSeconds(long byteCount) {
+        double rate = state.getArtifacts().getPrefetchBytesPerSecond() * prefetchPlan.parallelism();
+        return byteCount == 0 ? Long.valueOf(0) : rate == 0 ? null : Long.valueOf((long) Math.ceil(byteCount / rate));
     }
 
     /** Returns the reserve that emptying the workers {@code workerIds} would break, or null if there is none. */
     public @Nullable String findBrokenReserve(Set<String> workerIds) {
-        return DrainCheck.findBrokenReserve(cluster, workerIds);
+        return DrainCheck.findBrokenReserve(state, workerIds);
     }
 
     /** Returns the ids of the workers that are lost and have sent nothing for {@code nanos}. */
     public List<String> listLostWorkers(long nanos) {
-        return cluster.workers.stream()
-                .filter(worker -> worker.lost && cluster.getNanos() - worker.lastMessageNanos >= nanos)
-                .map(worker -> worker.id)
+        return state.getOccupancies().stream()
+                .map(Occupancy::getWorker)
+                .filter(worker -> worker.isLost() && worker.getSilentNanos() >= nanos)
+                .map(WorkerState::getId)
                 .toList();
     }
 
     public Summary createSummary() {
         Map<String, Integer> workers = new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0));
         Map<ReplicaKind, Integer> replicas = new HashMap<>();
-        for (WorkerState worker : cluster.workers) {
-            String state = worker.isResponsive()
+        for (Occupancy occupancy : state.getOccupancies()) {
+            WorkerState worker = occupancy.getWorker();
+            String workerState = worker.isResponsive()
                     ? (worker.isLeaving() ? "cordoned" : "live")
-                    : (worker.lost ? "lost" : "suspect");
-            workers.merge(state, 1, Integer::sum);
-            for (Replica replica : worker.replicas) {
-                replicas.merge(
-                        new ReplicaKind(
-                                EventLog.formatKeyword(replica.replicaClass), EventLog.formatKeyword(replica.state)),
-                        1,
-                        Integer::sum);
+                    : (worker.isLost() ? "lost" : "suspect");
+            workers.merge(workerState, 1, Integer::sum);
+            for (Replica replica : occupancy.getReplicas()) {
+                ReplicaKind kind = new ReplicaKind(
+                        EventLog.formatKeyword(replica.getReplicaClass()), EventLog.formatKeyword(replica.getState()));
+                replicas.merge(kind, 1, Integer::sum);
             }
         }
-        return new Summary(
-                workers,
-                replicas,
-                cluster.models.stream()
-                        .filter(ClusterInspector::isNotable)
-                        .map(this::describeModel)
-                        .toList());
+        List<ModelView> models = state.getModels().stream()
+                .filter(model -> !model.isHeldCanary() && (model.isCritical() || needsAttention(model)))
+                .map(this::describeModel)
+                .toList();
+        return new Summary(workers, replicas, models, prefetchPlan.pendingBytes());
     }
 
-    private static boolean isNotable(ModelState model) {
-        return model.isCritical()
-                || model.rollout.blocked
-                || model.rollout.getPhase() == Rollout.Phase.HALTED
-                || !ReservePlanner.isWhole(
-                        model, model.selectReplicas(replica -> replica.isPinned() && replica.isServing()));
+    private boolean needsAttention(ModelState model) {
+        return model.getObstacle(Purpose.ROLLOUT) == Obstacle.NO_CAPACITY
+                || model.getRollout().getPhase() == Rollout.Phase.HALTED
+                || model.isFailingToLoad(state.getNanos())
+                || state.findHeldCanary(model.getName()) != null
+                || !state.isReserveSatisfied(model, Replica::isServing);
     }
 
     private ModelView describeModel(ModelState model) {
-        return ModelDescriber.describeModel(model, cluster.getNanos());
+        PrefetchPlan.Readiness readiness =
+                prefetchPlan.readinessByModel().getOrDefault(model, new PrefetchPlan.Readiness(0, 0, 0, 0));
+        return new ModelDescriber(state, model)
+                .describeModel(new ModelView.Surge(
+                        !model.getPolicy().getPrefetchDisabled(),
+                        readiness.requiredCopies(),
+                        readiness.cachedCopies(),
+                        readiness.pendingBytes(),
+                        estimatePrefetchSeconds(readiness.queuedBytes())));
     }
 
-    private static WorkerView createView(WorkerState worker) {
+    private static WorkerView describeWorker(Occupancy occupancy) {
+        WorkerState worker = occupancy.getWorker();
         List<ReplicaStatus> replicas = new ArrayList<>();
-        for (Replica replica : worker.replicas) {
+        for (Replica replica : occupancy.getReplicas()) {
             replicas.add(ReplicaStatus.newBuilder()
-                    .setModel(replica.model.name)
-                    .setDigest(replica.digest)
-                    .setState(replica.state)
-                    .setReplicaClass(replica.replicaClass)
+                    .setModel(replica.getModel().getName())
+                    .setDigest(replica.getDigest())
+                    .setState(replica.getState())
+                    .setReplicaClass(replica.getReplicaClass())
                     .setExclusiveSlots(replica.getExclusiveSlots())
                     .setReservedShare(replica.getReservedShare())
-                    .setMemoryBytes(replica.memoryBytes)
+                    .setMemoryBytes(replica.getMemoryBytes())
                     .build());
         }
-        if (!worker.lost && worker.lastReport != null) {
-            for (ReplicaStatus status : worker.lastReport.getReplicasList()) {
-                if (worker.findReplica(status.getModel(), status.getDigest()) == null) {
-                    replicas.add(
-                            status.toBuilder().setState(ReplicaState.DRAINING).build());
-                }
+        // Until its first report, a worker's replicas are unknown rather than absent.
+        WorkerReport report = worker.isLost() ? null : worker.findLastReport();
+        for (ReplicaStatus status : report == null ? List.<ReplicaStatus>of() : report.getReplicasList()) {
+            if (occupancy.findByDigest(status.getModel(), status.getDigest()) == null) {
+                replicas.add(status.toBuilder().setState(ReplicaState.DRAINING).build());
             }
         }
         return new WorkerView(
-                worker.id,
-                worker.spec,
-                // Until its first report, a worker's replicas are unknown rather than absent.
-                !worker.lost && worker.lastReport != null,
-                worker.cordoned,
-                worker.terminating,
-                worker.policyRevision,
+                worker.getId(),
+                worker.getSpec(),
+                report != null,
+                worker.isCordoned(),
+                worker.isTerminating(),
+                worker.getPolicyRevision(),
                 replicas);
     }
 }

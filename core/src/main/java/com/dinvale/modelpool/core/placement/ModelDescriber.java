@@ -1,44 +1,64 @@
 package com.dinvale.modelpool.core.placement;
 
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
+
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.DemandEstimator;
+import com.dinvale.modelpool.core.placement.state.DigestStatistics;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link ModelView} of one model. */
 final class ModelDescriber {
-    /** Less than this share of the offered rate is the decayed remainder of earlier refusals. */
-    private static final double MIN_REFUSAL_RATIO = 0.001;
-
     private record Limit(String name, String explanation) {}
 
-    private ModelDescriber() {}
+    private final ClusterState state;
+    private final ModelState model;
+    private final long nowNanos;
 
-    static ModelView describeModel(ModelState model, long nowNanos) {
-        DemandEstimator demand = model.demand;
+    ModelDescriber(ClusterState state, ModelState model) {
+        this.state = state;
+        this.model = model;
+        nowNanos = state.getNanos();
+    }
+
+    ModelView describeModel(ModelView.Surge surge) {
+        SlotEstimate slots = model.getSlots();
         ModelView.Traffic traffic = new ModelView.Traffic(
-                roundValue(demand.offered.getRate(nowNanos)),
-                model.policy.getQuotaRate(),
-                roundValue(demand.quotaRefusals.getRate(nowNanos)),
-                roundValue(demand.capacityRefusals.getRate(nowNanos)),
-                roundValue(demand.loadingRefusals.getRate(nowNanos)),
-                roundValue(demand.fallbacks.getRate(nowNanos)),
-                roundValue(model.serviceNanos / 1e6),
-                roundValue(model.requiredSlots),
-                roundValue(model.suppliedSlots));
-        List<Replica> pinned = model.selectReplicas(replica -> replica.isPinned() && replica.isServing());
+                getRate(DemandEstimator.Rate.OFFERED),
+                model.getPolicy().getQuotaRate(),
+                getRate(DemandEstimator.Rate.QUOTA_REFUSALS),
+                getRate(DemandEstimator.Rate.CAPACITY_REFUSALS),
+                getRate(DemandEstimator.Rate.LOADING_REFUSALS),
+                getRate(DemandEstimator.Rate.FALLBACKS),
+                roundValue((double) slots.getServiceNanos() / MILLISECOND),
+                roundValue(slots.getRequiredSlots()),
+                roundValue(slots.getSuppliedSlots()));
+        List<Replica> pinned = state.selectReplicas(model, replica -> replica.isPinned() && replica.isServing());
         ModelView.Replicas replicas = new ModelView.Replicas(
-                countDesired(model),
-                model.countReplicas(Replica::isServing),
-                model.countReplicas(replica -> !replica.isReady()),
+                countDesired(),
+                countReplicas(Replica::isServing),
+                countReplicas(replica -> !replica.isReady()),
                 pinned.size(),
-                model.countReplicas(replica -> replica.replicaClass == ReplicaClass.ELASTIC && replica.isServing()),
-                model.countReplicas(replica -> replica.isStandby() && replica.isServing()));
-        Limit limit = findLimit(model, traffic, replicas, nowNanos);
-        PlacementEvent failure = model.lastFailure;
+                countReplicas(replica -> replica.getReplicaClass() == ReplicaClass.ELASTIC && replica.isServing()),
+                countReplicas(replica -> replica.isStandby() && replica.isServing()));
+        Limit limit = findLimit(traffic, replicas);
         return new ModelView(
-                model.name,
-                EventLog.formatKeyword(model.policy.getPriority()),
+                model.getName(),
+                EventLog.formatKeyword(model.getPolicy().getPriority()),
                 limit.name(),
                 limit.explanation(),
                 replicas,
@@ -46,64 +66,116 @@ final class ModelDescriber {
                         model.getReserveReplicas(),
                         pinned.size(),
                         model.getReserveSlots(),
-                        roundValue(ReservePlanner.sumSlots(pinned))),
+                        roundValue(Replica.sumReservedSlots(pinned))),
                 traffic,
-                describeRollout(model),
-                model.policy.getApprovedList().stream()
-                        .map(ApprovedArtifact::getDigest)
-                        .map(digest -> new ModelView.DigestReplicas(
-                                digest,
-                                model.countReplicas(replica -> replica.digest.equals(digest) && replica.isServing()),
-                                model.countReplicas(replica -> replica.digest.equals(digest) && !replica.isReady())))
+                surge,
+                describeRollout(replicas),
+                describeCanary(),
+                model.getPolicy().getApprovedList().stream()
+                        .map(artifact -> describeDigest(artifact.getDigest()))
                         .toList(),
-                failure == null
-                        ? null
-                        : new ModelView.Failure(
-                                failure.worker(),
-                                failure.digest(),
-                                failure.cause(),
-                                failure.message(),
-                                (nowNanos - failure.nanos()) / 1_000_000_000));
+                describeFailure());
+    }
+
+    private double getRate(DemandEstimator.Rate rate) {
+        return roundValue(model.getDemand().getRate(rate, nowNanos));
     }
 
     private static double roundValue(double value) {
         return Math.rint(value * 1000) / 1000;
     }
 
-    private static int countDesired(ModelState model) {
-        int count = model.countReplicas(replica -> !replica.isStandby() && !replica.isLeaving());
-        if (model.requiredSlots > model.suppliedSlots) {
-            count = model.suppliedSlots > 0
-                    ? (int) Math.ceil(count * model.requiredSlots / model.suppliedSlots)
-                    : (int) Math.ceil(model.requiredSlots);
+    /** Includes the replicas of a held canary. */
+    private int countReplicas(Predicate<Replica> filter) {
+        ModelState canary = state.findHeldCanary(model.getName());
+        return state.countReplicas(model, filter) + (canary == null ? 0 : state.countReplicas(canary, filter));
+    }
+
+    private int countDesired() {
+        SlotEstimate slots = model.getSlots();
+        double count = countReplicas(replica -> !replica.isStandby() && !state.isLeaving(replica));
+        if (slots.isBelowTarget()) {
+            count = slots.getRequiredSlots() * (slots.getSuppliedSlots() > 0 ? count / slots.getSuppliedSlots() : 1);
         }
-        return Math.max(model.getReserveReplicas(), Math.min(count, model.getMaxReplicas()));
+        return Math.max(model.getReserveReplicas(), Math.min((int) Math.ceil(count), model.getMaxReplicas()));
     }
 
-    private static ModelView.RolloutState describeRollout(ModelState model) {
-        Rollout rollout = model.rollout;
-        boolean firstLoad = rollout.getPhase() == Rollout.Phase.CANARY && !rollout.isCanaryPending();
-        String reason = rollout.blocked && rollout.getHaltReason().isEmpty()
-                ? "no worker has room for a new replica, and dropping an old one first would break the reserve"
-                : rollout.getHaltReason();
-        return new ModelView.RolloutState(
-                EventLog.formatKeyword(firstLoad ? Rollout.Phase.COMPLETE : rollout.getPhase()),
-                rollout.activeDigest,
-                rollout.blocked,
-                reason);
+    private ModelView.DigestState describeDigest(String digest) {
+        DigestStatistics statistics = model.getStatistics(digest);
+        return new ModelView.DigestState(
+                digest,
+                countReplicas(replica -> replica.getDigest().equals(digest) && replica.isServing()),
+                countReplicas(replica -> replica.getDigest().equals(digest) && !replica.isReady()),
+                statistics.getResultCount(),
+                statistics.getFailureCount(),
+                statistics.getInvalidCount(),
+                statistics.computeLatencyMillis(0.5),
+                statistics.computeLatencyMillis(0.99));
     }
 
-    private static Limit findLimit(
-            ModelState model, ModelView.Traffic traffic, ModelView.Replicas replicas, long nowNanos) {
-        if (model.rollout.getTargetDigest().isEmpty()) {
+    private ModelView.@Nullable Failure describeFailure() {
+        PlacementEvent failure = model.findLastFailure();
+        return failure == null
+                ? null
+                : new ModelView.Failure(
+                        failure.worker(),
+                        failure.digest(),
+                        failure.cause(),
+                        failure.message(),
+                        (nowNanos - failure.nanos()) / SECOND);
+    }
+
+    private ModelView.RolloutState describeRollout(ModelView.Replicas replicas) {
+        Rollout rollout = model.getRollout();
+        String phase = EventLog.formatKeyword(rollout.getPhase());
+        String reason = rollout.getHaltReason();
+        boolean blocked = model.getObstacle(Purpose.ROLLOUT) == Obstacle.NO_CAPACITY;
+        PlacementEvent failure = model.findLastFailure();
+        if (!model.hasTarget()) {
+            phase = "failed";
+            reason = "no digest is approved";
+        } else if (replicas.ready() == 0 && model.isFailingToLoad(nowNanos) && failure != null) {
+            phase = "failed";
+            reason = "no replica is ready, and its loads keep failing; the last with: " + failure.message();
+        } else if (blocked && reason.isEmpty()) {
+            reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
+        } else if (rollout.getPhase() == Rollout.Phase.LOADING && replicas.ready() + replicas.loading() == 0) {
+            blocked =
+                    Stream.of(Purpose.values()).anyMatch(purpose -> model.getObstacle(purpose) == Obstacle.NO_CAPACITY);
+            reason = blocked ? "no worker has room for a replica" : "";
+            phase = replicas.desired() == 0 ? "unloaded" : phase;
+        }
+        return new ModelView.RolloutState(phase, rollout.getVersion().getDigest(), blocked, reason);
+    }
+
+    private ModelView.@Nullable Canary describeCanary() {
+        ModelState canary = state.findHeldCanary(model.getName());
+        if (canary == null) {
+            return null;
+        }
+        Rollout rollout = canary.getRollout();
+        boolean blocked = canary.getObstacle(Purpose.DEMAND) == Obstacle.NO_CAPACITY
+                && state.getReplicas(canary).isEmpty();
+        return new ModelView.Canary(
+                rollout.getVersion().getDigest(),
+                canary.getPolicy().getCanaryPercent(),
+                EventLog.formatKeyword(rollout.getPhase()),
+                blocked,
+                blocked ? "no worker has room for a replica" : rollout.getHaltReason());
+    }
+
+    private Limit findLimit(ModelView.Traffic traffic, ModelView.Replicas replicas) {
+        boolean failing = model.isFailingToLoad(nowNanos) || model.getObstacle(Purpose.DEMAND) == Obstacle.FAILING;
+        if (!model.hasTarget()) {
             return new Limit("no_digest", "no digest is approved, so every request is refused with NO_CAPACITY");
         }
-        if (replicas.ready() == 0 && model.isFailingToLoad()) {
+        if (replicas.ready() == 0 && failing) {
             return new Limit("load_failures", "no replica is ready, and its loads keep failing");
         }
         double shortfallRate = traffic.capacityRefusalRate() + traffic.loadingRefusalRate() + traffic.fallbackRate();
-        if (Math.max(shortfallRate, traffic.quotaRefusalRate()) <= MIN_REFUSAL_RATIO * traffic.offeredRate()
-                || !model.demand.wasRequestedWithin(DemandEstimator.IDLE_NANOS, nowNanos)) {
+        // Less than a thousandth of the offered rate is the decayed remainder of earlier refusals.
+        if (Math.max(shortfallRate, traffic.quotaRefusalRate()) <= traffic.offeredRate() / 1000
+                || model.getDemand().isIdle(nowNanos)) {
             return new Limit("none", "no request is being refused");
         }
         if (traffic.quotaRefusalRate() >= shortfallRate) {
@@ -120,20 +192,20 @@ final class ModelDescriber {
         if (replicas.loading() > 0) {
             return new Limit("loading", shortfall + replicas.loading() + " replicas are loading");
         }
-        if (model.isFailingToLoad()) {
+        if (failing) {
             return new Limit("load_failures", shortfall + "the loads of further replicas keep failing");
         }
-        if (model.replicas.size() >= model.getMaxReplicas()) {
+        if (state.getReplicas(model).size() >= model.getMaxReplicas()) {
             return new Limit("max_replicas", shortfall + "max_replicas is " + model.getMaxReplicas());
         }
         return new Limit(
                 "capacity",
-                shortfall
-                        + String.format(
-                                Locale.ROOT,
-                                "the demand needs %.1f slots and its replicas can get %.1f",
-                                traffic.requiredSlots(),
-                                traffic.suppliedSlots())
-                        + (model.elasticIncomplete ? "; no other worker has room" : ""));
+                String.format(
+                        Locale.ROOT,
+                        "%sthe demand needs %.1f slots and its replicas can get %.1f%s",
+                        shortfall,
+                        traffic.requiredSlots(),
+                        traffic.suppliedSlots(),
+                        model.getObstacle(Purpose.DEMAND) == Obstacle.NO_CAPACITY ? "; no other worker has room" : ""));
     }
 }

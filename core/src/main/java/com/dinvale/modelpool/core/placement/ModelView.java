@@ -17,9 +17,12 @@ public record ModelView(
         Replicas replicas,
         Reserve reserve,
         Traffic traffic,
+        Surge surge,
         RolloutState rollout,
-        List<DigestReplicas> digests,
+        @Nullable Canary canary,
+        List<DigestState> digests,
         @Nullable Failure lastFailure) {
+
     /** The last replica that failed to load, crashed or hung. */
     public record Failure(String worker, String digest, String cause, String message, long ageSeconds) {}
 
@@ -41,9 +44,39 @@ public record ModelView(
             double requiredSlots,
             double suppliedSlots) {}
 
-    /** {@code blocked}: no worker has room for a successor. {@code reason}: why the rollout is halted or blocked. */
+    /**
+     * How many of the workers that the quota and the reserve could need have the artifact on disk.
+     *
+     * @param remainingSeconds until the pending bytes are on disk; null until a first prefetch has shown the rate
+     */
+    public record Surge(
+            boolean prefetch,
+            int requiredCopies,
+            int cachedCopies,
+            long pendingBytes,
+            @Nullable Long remainingSeconds) {}
+
+    /**
+     * The progress toward the active version.
+     *
+     * @param phase that of {@link Rollout.Phase}; or {@code unloaded} for a version that nothing has needed yet, or
+     *     {@code failed} if no replica is ready and none can be loaded
+     * @param blocked no worker has room for a successor
+     * @param reason why the rollout is halted, failed or blocked
+     */
     public record RolloutState(String phase, String activeDigest, boolean blocked, String reason) {}
 
-    /** The replicas of one approved digest. */
-    public record DigestReplicas(String digest, int ready, int loading) {}
+    /** A held canary; {@code phase} is {@code held} or {@code halted}. */
+    public record Canary(String digest, double percent, String phase, boolean blocked, String reason) {}
+
+    /** The replicas of one approved digest, and its requests since the last rollout or canary began on this leader. */
+    public record DigestState(
+            String digest,
+            int ready,
+            int loading,
+            long results,
+            long failures,
+            long invalid,
+            @Nullable Double p50Millis,
+            @Nullable Double p99Millis) {}
 }

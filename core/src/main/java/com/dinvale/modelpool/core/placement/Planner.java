@@ -1,226 +1,263 @@
 package com.dinvale.modelpool.core.placement;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
-import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.rules.ColdStarts;
+import com.dinvale.modelpool.core.placement.rules.DemandRules;
+import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
+import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
+import com.dinvale.modelpool.core.placement.rules.ReleaseRules;
+import com.dinvale.modelpool.core.placement.rules.ReserveRules;
+import com.dinvale.modelpool.core.placement.rules.Rule;
+import com.dinvale.modelpool.core.placement.rules.StandbyRules;
+import com.dinvale.modelpool.core.placement.state.Action;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.ModelTracker;
+import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.StateWriter;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import com.dinvale.modelpool.core.placement.state.WorkerTracker;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Decides where replicas live, for one leader term. It learns residency from the workers' reports and demand from the
- * gateways'. The owner calls {@link #planRound} every {@link #ROUND_NANOS}. Confined to the scheduler's thread.
+ * Decides where replicas live, for one leader term. The package {@code state} learns residency from the workers and
+ * demand from the gateways; the package {@code rules} has the functions from that state to actions; this class decides
+ * when each runs. The owner calls {@link #planRound} every {@link #ROUND_NANOS}. Confined to the scheduler's thread.
  */
-public final class Planner {
-    public static final long ROUND_NANOS = 25_000_000;
+public final class Planner implements AutoCloseable {
+    public static final long ROUND_NANOS = LOADS.roundNanos();
+    /** A model is planned in every round for this long after a change, and the pool is not settled. */
+    private static final long SETTLE_NANOS = 2 * LIVENESS.handoverNanos();
+    /** Standby replicas and prefetches are planned in at most one part in this many of the time. */
+    private static final int BACKGROUND_DUTY_DIVISOR = 20;
 
-    /** A longer gap between rounds is a pause of this process, which is not held against the workers. */
-    private static final long PAUSE_NANOS = 150_000_000;
-
-    private static final long STANDBY_PERIOD_NANOS = 250_000_000;
-    private static final long SETTLE_NANOS = 400_000_000;
-
-    /** A worker notices a silent leader within 2 s, and may then lose 1 s by dialling it again and 0.5 s in backoff. */
-    private static final long DISCOVERY_NANOS = 3_500_000_000L;
-
-    private static final long MAX_DISCOVERY_NANOS = 15_000_000_000L;
-    private static final long JOIN_GAP_NANOS = 750_000_000;
-
-    private final ClusterState cluster;
-
-    private final WorkerTracker tracker;
-    private final Reachability reachability;
-    private final Placer placer;
-    private final ColdStarts coldStarts;
-    private final ReservePlanner reservePlanner;
-    private final ElasticPlanner elasticPlanner;
-    private final StandbyPlanner standbyPlanner;
-    private final PrefetchPlanner prefetchPlanner;
+    private final PauseAwareClock livenessClock;
+    private final ClusterState state;
+    private final EventLog events;
+    private final StateWriter writer;
+    private final WorkerTracker workers;
+    private final ModelTracker models;
     private final long startNanos;
-    private long lastRoundNanos;
-    private long lastStandbyNanos;
+    private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
+    private long nextBackgroundNanos;
     private boolean discovering = true;
 
-    /**
-     * @param cachingWorkers returns the ids of the workers that have a digest on disk
-     * @param output sends an assignment to the worker with that id, after the policy that it relies on
-     */
-    public Planner(
-            Scheduler scheduler,
-            long term,
-            Function<String, Set<String>> cachingWorkers,
-            BiConsumer<String, Assignment> output) {
-        cluster = new ClusterState(scheduler, term, output);
-        tracker = new WorkerTracker(cluster);
-        placer = new Placer(cluster, cachingWorkers);
-        reachability = new Reachability(cluster);
-        coldStarts = new ColdStarts(cluster);
-        reservePlanner = new ReservePlanner(cluster, placer);
-        elasticPlanner = new ElasticPlanner(cluster, placer, coldStarts);
-        standbyPlanner = new StandbyPlanner(cluster, placer);
-        prefetchPlanner = new PrefetchPlanner(cluster, cachingWorkers);
-        startNanos = scheduler.getNanos();
-        lastRoundNanos = startNanos;
-        lastStandbyNanos = startNanos;
+    /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. */
+    public Planner(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
+        livenessClock = new PauseAwareClock(scheduler, 2 * ROUND_NANOS);
+        state = new ClusterState(scheduler);
+        events = new EventLog(scheduler);
+        writer = new StateWriter(state, events, term, output);
+        workers = new WorkerTracker(state, writer, events, livenessClock, term);
+        models = new ModelTracker(state, events);
+        startNanos = livenessClock.getNanos();
+        nextBackgroundNanos = scheduler.getNanos();
     }
 
     public EventLog getEvents() {
-        return cluster.events;
+        return events;
     }
 
+    /** Returns a view that is valid until the next round. */
     public ClusterInspector createInspector() {
-        return new ClusterInspector(cluster);
+        return new ClusterInspector(state, prefetchPlan);
     }
 
     /** The first call must precede the first report. */
     public void applyPolicy(PolicySnapshot policy) {
-        cluster.applyPolicy(policy);
-        cluster.assignments.flushUrgent();
+        writer.applyPolicy(policy);
     }
 
-    public void onWorkerConnected(String workerId, WorkerSpec spec) {
-        tracker.connectWorker(workerId, spec);
+    public WorkerState onWorkerConnected(String workerId, WorkerSpec spec) {
+        return workers.connectWorker(workerId, spec);
     }
 
     public void onWorkerDisconnected(String workerId) {
-        WorkerState worker = cluster.workersById.get(workerId);
-        if (worker != null) {
-            worker.connected = false;
-            worker.disconnectedNanos = cluster.getNanos();
-        }
+        workers.disconnectWorker(workerId);
     }
 
     /** Receives every message of a connected worker, heartbeats included. */
     public void onWorkerMessage(String workerId, NodeMessage message) {
-        WorkerState worker = cluster.workersById.get(workerId);
-        if (worker != null) {
-            worker.policyRevision = message.getPolicyRevision();
-            tracker.recordHeartbeat(worker);
-            if (message.hasWorkerReport()) {
-                // The report would undo what has not been sent, so that goes first and the worker reports again.
-                cluster.assignments.flushWorker(worker);
-                tracker.applyReport(worker, message.getWorkerReport());
-            }
-            cluster.assignments.flushUrgent();
-        }
+        workers.applyMessage(workerId, message);
     }
 
     public void onDemandReport(String gatewayId, DemandReport report) {
-        for (ModelDemand demand : report.getModelsList()) {
-            ModelState model = cluster.modelsByName.get(demand.getModel());
-            if (model != null) {
-                model.demand.recordDemand(gatewayId, demand, report.getIntervalNanos(), cluster.getNanos());
-                demand.getDigestsList().forEach(model.rollout::recordOutcomes);
-                model.recordServiceTime(demand.getServiceNanos(), cluster.loadingHeavily, cluster.getNanos());
-            }
-        }
-        reachability.recordReport(gatewayId, report.getUnreachableWorkerIdsList());
-        for (Ejection ejection : report.getEjectionsList()) {
-            tracker.recordEjection(ejection.getWorkerId());
-            cluster.events.addEvent(
-                    PlacementEvent.Kind.EJECTION,
-                    ejection.getWorkerId(),
-                    ejection.getModel(),
-                    "",
-                    "",
-                    "ejected",
-                    gatewayId + ": " + ejection.getCause());
-        }
+        report.getModelsList().forEach(demand -> models.applyDemand(gatewayId, demand, report.getIntervalNanos()));
+        workers.applyGatewayReport(gatewayId, report);
+    }
+
+    /** Loads a replica of the model unless it has one, as a waiting request would. */
+    public void requestReplica(String modelName) {
+        models.applyDemand(
+                "",
+                ModelDemand.newBuilder().setModel(modelName).setWaitingCount(1).build(),
+                0);
     }
 
     /** Forgets a worker, unless it is live. */
     public void removeWorker(String workerId) {
-        WorkerState worker = cluster.workersById.get(workerId);
-        if (worker != null && worker.lost) {
-            cluster.workersById.remove(workerId);
-            cluster.workers.remove(worker);
-            cluster.events.addWorkerEvent(worker, "removed", "");
-        }
+        workers.removeWorker(workerId);
     }
 
     /** Returns the workers that can take replicas. */
     public List<WorkerSpec> getLiveWorkers() {
-        return cluster.workers.stream()
-                .filter(worker -> !worker.lost && !worker.isLeaving())
-                .map(worker -> worker.spec)
+        return state.getOccupancies().stream()
+                .map(Occupancy::getWorker)
+                .filter(worker -> !worker.isLost() && !worker.isLeaving())
+                .map(WorkerState::getSpec)
                 .toList();
     }
 
-    /** Returns whether the planner is still waiting for workers to report what they hold. */
+    /** Returns whether workers may still be on their way to this leader. */
     public boolean isDiscovering() {
         return discovering;
     }
 
-    public void planRound() {
-        long nowNanos = cluster.getNanos();
-        long gapNanos = nowNanos - lastRoundNanos;
-        lastRoundNanos = nowNanos;
-        reachability.updateWorkers();
-        tracker.updateLiveness(gapNanos > PAUSE_NANOS ? gapNanos : 0);
-        discovering = discovering && !isDiscoveryComplete(nowNanos);
-        if (discovering) {
-            return;
-        }
-        placer.startRound();
-        coldStarts.startRound();
-        reservePlanner.planReserves();
-
-        elasticPlanner.planDemand();
-        if (nowNanos - lastStandbyNanos >= STANDBY_PERIOD_NANOS && !placer.isExhausted()) {
-            lastStandbyNanos = nowNanos;
-            standbyPlanner.planStandby();
-            prefetchPlanner.planPrefetches();
-        }
-        cluster.assignments.flushRound(cluster.workers.size());
+    /** Returns the models whose requests the gateways should refuse. */
+    public BlockedModels listBlockedModels() {
+        return ColdStarts.listBlockedModels(state);
     }
 
-    /** Returns what the owner must send to every gateway after a round, or null. */
-    public @Nullable BlockedModels pollBlockedModels() {
-        return coldStarts.pollBlockedModels();
+    public void planRound() {
+        workers.updateLiveness();
+        long termNanos = livenessClock.getNanos() - startNanos;
+        discovering = discovering && !isDiscoveryComplete(termNanos);
+        // Late workers must not hold up an acknowledged change. Surplus loads are cancelled when they report.
+        if (discovering && termNanos < LIVENESS.discoveryNanos()) {
+            return;
+        }
+        writer.startRound();
+        List<ModelState> dueModels = selectDueModels();
+        for (ModelState model : dueModels) {
+            models.updateRollout(model);
+            if (model.hasTarget()) {
+                applyRules(ReleaseRules.RULES, model);
+                applyRules(ReserveRules.RULES, model);
+            }
+        }
+        planDemand(dueModels);
+        if (!discovering && state.getNanos() - nextBackgroundNanos >= 0 && state.getRemainingLoadCount() > 0) {
+            planBackground();
+        }
+        writer.finishRound();
     }
 
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
-    private boolean isDiscoveryComplete(long nowNanos) {
-        if (nowNanos - tracker.getLastJoinNanos() < JOIN_GAP_NANOS) {
-            return nowNanos - startNanos >= MAX_DISCOVERY_NANOS;
+    private boolean isDiscoveryComplete(long termNanos) {
+        if (workers.isJoining()) {
+            return termNanos >= 4 * LIVENESS.discoveryNanos();
         }
-        return nowNanos - startNanos >= DISCOVERY_NANOS
-                || cluster.models.isEmpty()
-                || (cluster.models.stream().anyMatch(model -> model.getReserveReplicas() > 0)
-                        && cluster.models.stream()
-                                .allMatch(model ->
-                                        ReservePlanner.isWhole(model, model.selectReplicas(Replica::isPinned))));
+        List<ModelState> all = state.getModels();
+        return termNanos >= LIVENESS.discoveryNanos()
+                || all.isEmpty()
+                || (all.stream().anyMatch(model -> model.getReserveReplicas() > 0)
+                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
     }
 
-    /** Returns whether no load or eviction is planned or under way. */
-    public boolean isSettled() {
-        if (discovering
-                || !cluster.assignments.isEmpty()
-                || cluster.getNanos() - cluster.lastChangeNanos < SETTLE_NANOS) {
-            return false;
-        }
-        for (WorkerState worker : cluster.workers) {
-            if (!worker.lost && (worker.awaitedSequence != 0 || worker.drainingCount > 0 || worker.countLoads() > 0)) {
-                return false;
+    /** Returns the models that have changed or wait for something, and of the others a different few in each round. */
+    private List<ModelState> selectDueModels() {
+        long nowNanos = state.getNanos();
+        long roundsPerPass = LOADS.retryNanos() / ROUND_NANOS;
+        List<ModelState> due = new ArrayList<>();
+        int index = state.getRoundCount();
+        for (ModelState model : state.getModels()) {
+            models.updateDemand(model);
+            if (index++ % roundsPerPass == 0
+                    || state.getRoundCount() == 1
+                    || nowNanos - model.getChangedNanos() < SETTLE_NANOS
+                    || model.getRollout().isReplacing()
+                    || model.getObstacle(Purpose.RESERVE) == Obstacle.DEFERRED
+                    || DemandRules.canGrow(model, nowNanos)) {
+                due.add(model);
             }
         }
-        return cluster.models.stream().noneMatch(this::hasPlannedLoad);
+        return due;
     }
 
-    private boolean hasPlannedLoad(ModelState model) {
-        Rollout rollout = model.rollout;
-        boolean rolling = rollout.isCanaryPending() || rollout.getPhase() == Rollout.Phase.ROLLING;
-        boolean retrying = model.isFailingToLoad();
-        return (model.reserveChanged && placer.isExhausted())
-                || (rolling && !rollout.blocked)
-                || (retrying && (model.reserveIncomplete || model.elasticIncomplete));
+    private void applyRules(List<Rule> rules, ModelState model) {
+        rules.forEach(rule -> writer.applyActions(rule.planActions(state, model)));
+    }
+
+    private void planDemand(List<ModelState> dueModels) {
+        for (ModelState model : dueModels) {
+            applyRules(DemandRules.REPLACEMENT_RULES, model);
+            models.updateSupply(model);
+            writer.applyActions(DemandRules.scaleIn(state, model));
+        }
+        List<ModelState> growing = DemandRules.listGrowingModels(state);
+        for (ModelState model : growing) {
+            writer.applyActions(DemandRules.scaleOut(state, model));
+            models.updateSupply(model);
+        }
+        writer.applyActions(ColdStarts.limitQueue(state, growing));
+    }
+
+    private void planBackground() {
+        long beginNanos = state.getNanos();
+        for (StandbyRules.Group group : StandbyRules.listGroups(state)) {
+            // The models of a group have one size, so a few without capacity show that the rest have none either.
+            int missCount = 0;
+            for (int index = 0; index < group.models().size() && missCount < LOADS.failureCount(); index++) {
+                List<Action> actions =
+                        StandbyRules.loadStandby(state, group.models().get(index), group.getLoadLimit());
+                missCount += actions.isEmpty() ? 1 : 0;
+                writer.applyActions(actions);
+            }
+        }
+        prefetchPlan = PrefetchRules.planPrefetches(state);
+        writer.applyActions(prefetchPlan.actions());
+        nextBackgroundNanos =
+                beginNanos + Math.max(LOADS.retryNanos(), BACKGROUND_DUTY_DIVISOR * (state.getNanos() - beginNanos));
+    }
+
+    /** Returns whether no load or eviction is planned or under way, and the gateways have a link to every worker. */
+    public boolean isSettled() {
+        return !discovering
+                && !writer.hasUnsentChanges()
+                && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
+                && state.getOccupancies().stream().allMatch(Planner::isSettled)
+                && state.getModels().stream().noneMatch(Planner::hasPlannedLoad);
+    }
+
+    private static boolean isSettled(Occupancy occupancy) {
+        WorkerState worker = occupancy.getWorker();
+        WorkerReport report = worker.findLastReport();
+        return worker.isLost()
+                || (report != null
+                        && !worker.isAwaitingReport()
+                        && !worker.isLinkMissing()
+                        && report.getReplicasList().stream()
+                                .allMatch(replica -> replica.getState() == ReplicaState.READY));
+    }
+
+    private static boolean hasPlannedLoad(ModelState model) {
+        return (model.getRollout().isReplacing() && model.getObstacle(Purpose.ROLLOUT) != Obstacle.NO_CAPACITY)
+                || Stream.of(Purpose.RESERVE, Purpose.DEMAND)
+                        .map(model::getObstacle)
+                        .anyMatch(obstacle -> obstacle == Obstacle.DEFERRED || obstacle == Obstacle.FAILING);
+    }
+
+    @Override
+    public void close() {
+        livenessClock.close();
     }
 }

@@ -4,7 +4,9 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelPolicyOrBuilder;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to replace the pool.
@@ -108,9 +111,9 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
 
     private static ModelPolicy resolveModel(
             ModelPolicy model, PolicySnapshot current, Map<String, ApprovedArtifact> artifacts) {
-        ModelPolicy.Builder resolved = model.toBuilder().clearApproved().clearPreviousDigest();
+        ModelPolicy.Builder resolved =
+                model.toBuilder().clearApproved().clearPreviousDigest().clearPreviousVersion();
         List<String> digests = ModelSchema.listDigests(model);
-        long largestBytes = 1;
         for (String digest : digests) {
             ApprovedArtifact artifact = artifacts.get(digest);
             if (artifact == null) {
@@ -119,20 +122,42 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
             }
             resolved.addApproved(artifact);
             checkMemory(model, artifact, current);
-            largestBytes = Math.max(largestBytes, artifact.getSizeBytes());
         }
-        if (model.getMemoryDerived()) {
-            resolved.setMemoryBytes(
-                    model.getRuntime().equals("onnx") ? 2 * largestBytes + ONNX_OVERHEAD_BYTES : largestBytes);
-        }
+        resolved.setMemoryBytes(resolveMemory(model, artifacts.get(model.getActiveDigest())))
+                .setCanaryMemoryBytes(
+                        model.getCanaryDigest().isEmpty()
+                                ? 0
+                                : resolveMemory(model, artifacts.get(model.getCanaryDigest())));
         ModelPolicy before = current.findModel(model.getName());
         if (before != null) {
             String previous = before.getActiveDigest().equals(model.getActiveDigest())
                     ? before.getPreviousDigest()
                     : before.getActiveDigest();
             resolved.setPreviousDigest(digests.contains(previous) ? previous : "");
+            ReplicaVersion version = getActiveVersion(before);
+            version = version.equals(getActiveVersion(resolved)) ? before.getPreviousVersion() : version;
+            if (digests.contains(version.getDigest())) {
+                resolved.setPreviousVersion(version);
+            }
         }
         return resolved.build();
+    }
+
+    private static ReplicaVersion getActiveVersion(ModelPolicyOrBuilder model) {
+        return ReplicaVersion.newBuilder()
+                .setDigest(model.getActiveDigest())
+                .setRuntime(model.getRuntime())
+                .setMemoryBytes(model.getMemoryBytes())
+                .build();
+    }
+
+    /** A derived value follows only the replica's own artifact, so that approving another digest starts no rollout. */
+    private static long resolveMemory(ModelPolicy model, @Nullable ApprovedArtifact artifact) {
+        if (!model.getMemoryDerived()) {
+            return model.getMemoryBytes();
+        }
+        long sizeBytes = artifact == null ? 1 : Math.max(1, artifact.getSizeBytes());
+        return model.getRuntime().equals("onnx") ? 2 * sizeBytes + ONNX_OVERHEAD_BYTES : sizeBytes;
     }
 
     /** Only a new digest or a changed {@code memory} is checked, so that a revocation is never refused. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ class ColdStartTest {
                 workerCount,
                 SimulatedPool.createSpec(2, 3072, maxModels).toBuilder()
                         .setMachineId("shared")
+                        .setMachineCpuCount(8)
                         .build());
         pool.addModels(models);
         pool.waitUntilSettled();
@@ -81,7 +83,7 @@ class ColdStartTest {
         startPool(1, 1, createModel("pinned").setReserveReplicas(1), createModel("cold"));
 
         Reply first = sendRequest("cold");
-        assertThat(first.status()).isEqualTo("DEADLINE");
+        assertThat(first.status()).isEqualTo("MODEL_LOADING");
         assertThat(first.latencyNanos()).isLessThan(PROMPT_NANOS);
         assertRefusedAtOnce("cold", "no worker has room");
 
@@ -108,16 +110,70 @@ class ColdStartTest {
     }
 
     @Test
+    void brokenArtifactIsNotReportedAsMissingRoom() {
+        startPool(1, 3, createModel("cold"));
+        pool.unloadableDigests.add("cold.0");
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(sendRequest("cold").message()).contains("loads keep failing");
+            pool.advanceSeconds(0.3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 32})
+    void loadsThatHangBlockNoOtherModel(int hangingCount) {
+        List<String> names = IntStream.rangeClosed(0, hangingCount)
+                .mapToObj(index -> "model-" + index)
+                .toList();
+        startPool(4, 8, names.stream().map(this::createModel).toArray(ModelPolicy.Builder[]::new));
+        for (String name : names.subList(1, names.size())) {
+            pool.hangingDigests.add(name + ".0");
+            pool.gateways.getFirst().sendRequest(name, _ -> {});
+        }
+        pool.advanceSeconds(12);
+
+        assertThat(pool.loadCount).isEqualTo(hangingCount);
+        assertThat(sendRequest("model-0").status()).isEqualTo("OK");
+    }
+
+    /** The first case lacks room for the loads, and the second also the CPU time to start them. */
+    @ParameterizedTest
+    @ValueSource(doubles = {40, 5})
+    void requestsBeyondThePoolsCapacityAreServedOrRefusedAtOnce(double startRate) {
+        List<String> names =
+                IntStream.range(0, 1200).mapToObj(index -> "model-" + index).toList();
+        startPool(
+                32,
+                3,
+                names.stream()
+                        .map(name -> createModel(name).setDeadlineNanos(10_000_000_000L))
+                        .toArray(ModelPolicy.Builder[]::new));
+        pool.loadNanos = 1_500_000_000;
+        pool.startRate = startRate;
+        SimulatedClient client = new SimulatedClient(pool, pool.drawZipfRates(names, 150, 1.1));
+        for (int period = 0; period < 4; period++) {
+            pool.advanceSeconds(15);
+            client.setRates(pool.drawZipfRates(names, 150, 1.1));
+        }
+
+        assertThat(client.replies)
+                .filteredOn(reply -> !reply.isSuccess() && reply.latencyNanos() > 100_000_000)
+                .hasSizeLessThan(client.replies.size() / 200);
+        assertThat(client.computeSuccessRatio()).isGreaterThan(0.6);
+    }
+
+    @Test
     void storeOutageRefusesOnlyModelsThatNoWorkerHasOnDisk() {
-        startPool(4, 3, createModel("a"), createModel("b"), createModel("c"), createModel("d"), createModel("cached"));
         pool.getCachingWorkers("cached.0").add("worker-0");
+        startPool(4, 3, createModel("a"), createModel("b"), createModel("c"), createModel("d"), createModel("cached"));
         pool.storeDown = true;
         sendRequest("a");
         sendRequest("b");
         pool.advanceSeconds(5);
 
         Reply first = sendRequest("c");
-        assertThat(first.status()).isEqualTo("DEADLINE");
+        assertThat(first.status()).isEqualTo("MODEL_LOADING");
         assertThat(first.latencyNanos()).isLessThan(PROMPT_NANOS);
         assertRefusedAtOnce("c", "reads from the store fail");
         assertThat(sendRequest("cached").status()).isEqualTo("OK");

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The models and workers of the benchmark scenarios at {@code scale}, with the values of {@code month-end}. */
 final class LedgerPool {
@@ -15,6 +16,7 @@ final class LedgerPool {
     final ModelPolicy.Builder invoice;
     final List<ModelPolicy.Builder> smallModels;
     String machineId = "";
+    boolean prefetch = true;
     private final double scale;
 
     LedgerPool(long seed, double scale, int smallCount) {
@@ -44,11 +46,12 @@ final class LedgerPool {
                 scaleCount(400),
                 SimulatedPool.createSpec(2, 3072, 3).toBuilder()
                         .setMachineId(machineId)
+                        .setMachineCpuCount(machineId.isEmpty() ? 2 : 22)
                         .build());
         pool.advanceSeconds(1);
         pool.updatePolicy(policy -> {
-            policy.addModels(receipt).addModels(invoice);
-            smallModels.forEach(policy::addModels);
+            Stream.concat(Stream.of(receipt, invoice), smallModels.stream())
+                    .forEach(model -> policy.addModels(model.setPrefetchDisabled(!prefetch)));
         });
         pool.advanceSeconds(5);
     }

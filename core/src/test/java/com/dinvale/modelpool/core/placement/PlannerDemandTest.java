@@ -6,6 +6,8 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,13 +85,16 @@ class PlannerDemandTest {
                 100,
                 SimulatedPool.createSpec(2, 3072, 3).toBuilder()
                         .setMachineId("shared")
+                        .setMachineCpuCount(8)
                         .build());
         startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
 
+        pool.startRate = 80;
         pool.ratesByModel.put("model", 2000.0);
         pool.advanceSeconds(0.4);
+        assertThat(pool.startingCount).isLessThanOrEqualTo(8);
         assertThat(pool.loadCount).isBetween(10, 50);
-        pool.advanceSeconds(1);
+        pool.advanceSeconds(2);
         assertThat(pool.loadCount).isEqualTo(100);
     }
 
@@ -175,7 +180,7 @@ class PlannerDemandTest {
                 readyNanos.put(key, event.nanos());
             } else if (event.kind() == PlacementEvent.Kind.EVICTION) {
                 assertThat(readyNanos.remove(key))
-                        .isLessThanOrEqualTo(event.nanos() - VictimSelector.MIN_RESIDENCY_NANOS);
+                        .isLessThanOrEqualTo(event.nanos() - PlacementThresholds.RESIDENCY.minResidencyNanos());
             }
         }
         assertThat(readyNanos).hasSizeGreaterThanOrEqualTo(7);

@@ -84,7 +84,7 @@ class PlannerReserveTest {
 
     @Test
     void replacesACriticalReplicaFromAPrefetchedArtifact() {
-        startPool(40, createCritical(8, 8).setStandbyReplicas(0));
+        startPool(40, createCritical(8, 8).setQuotaRate(100).setPrefetchDisabled(false));
         pool.advanceSeconds(10);
         Set<String> caching = Set.copyOf(pool.getCachingWorkers("critical.0"));
         assertThat(pool.prefetchCount).isEqualTo(4);
@@ -98,19 +98,8 @@ class PlannerReserveTest {
     }
 
     @Test
-    void prefetchesNothingForStandbyReplicasOrOtherPriorities() {
-        startPool(
-                40,
-                createCritical(8, 8).setStandbyReplicas(2),
-                pool.createModel("shared", Priority.STANDARD, 256, 20, 4, 8).setStandbyReplicas(0));
-        pool.advanceSeconds(10);
-
-        assertThat(pool.prefetchCount).isZero();
-    }
-
-    @Test
     void doesNotRepeatAFailedPrefetchAtOnce() {
-        startPool(4, createCritical(4, 4).setStandbyReplicas(0));
+        startPool(4, createCritical(4, 4).setPrefetchDisabled(false));
         pool.unfetchingWorkers.add("worker-4");
         pool.addWorkers(1, SPEC);
         pool.advanceSeconds(60);
@@ -168,6 +157,16 @@ class PlannerReserveTest {
         assertThat(pool.planner.createInspector().listWorkers())
                 .extracting(ClusterInspector.WorkerView::id)
                 .containsExactlyInAnyOrder("worker-0", "worker-1");
+    }
+
+    @Test
+    void workersThatKeepJoiningDoNotHoldUpAnAcknowledgedReserve() {
+        startPool(2, createCritical(0, 0));
+        pool.replaceLeader(0.1);
+        pool.scheduler.scheduleRepeating(350_000_000, () -> pool.addWorkers(1, SPEC));
+        pool.updateModel("critical", model -> model.setReserveReplicas(2).setReserveSlots(2));
+
+        assertThat(pool.advanceUntil(() -> pool.loadCount == 2)).isLessThan(3.7);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,19 @@ class ReachabilityTest {
 
         assertThat(pool.planner.getLiveWorkers()).hasSize(20);
         assertThat(pool.listPinned(MODEL)).hasSize(8);
+        assertThat(pool.planner.isSettled()).isFalse();
+    }
+
+    @Test
+    void replicaWithoutLinksReplacesNoOther() {
+        pool.loadNanos = 600_000_000;
+        List<SimulatedWorker> holders = pool.listHolders(MODEL);
+        pool.updatePolicy(policy -> policy.addAllCordonedWorkers(pool.workersById.keySet()));
+        pool.gateways.forEach(gateway -> gateway.partitionedWorkers.add("worker-20"));
+        pool.addWorkers(1, SimulatedPool.createSpec(2, 3072, 3));
+        pool.advanceSeconds(10);
+
+        assertThat(pool.listHolders(MODEL)).containsAll(holders);
     }
 
     @Test

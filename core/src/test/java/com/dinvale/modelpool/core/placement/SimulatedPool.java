@@ -3,18 +3,25 @@ package com.dinvale.modelpool.core.placement;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
-import com.dinvale.modelpool.api.proto.BlockedModels;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.leader.LeaderCore;
+import com.dinvale.modelpool.core.leader.LeaderHost;
+import com.dinvale.modelpool.core.placement.state.EventLog;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,11 +34,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** A {@link Planner} with production workers and Poisson demand reports, in virtual time. */
+/** A {@link LeaderCore} with production workers and Poisson demand reports, in virtual time. */
 final class SimulatedPool {
     static final double LINK_BYTES_PER_NANO = 1.25;
     private static final long REPORT_NANOS = 50_000_000;
@@ -45,11 +53,23 @@ final class SimulatedPool {
     final Set<String> unloadableDigests = new HashSet<>();
     final Set<String> unfetchingWorkers = new HashSet<>();
     final Set<String> failingDigests = new HashSet<>();
+    /** Their models reject every request. */
+    final Set<String> rejectingDigests = new HashSet<>();
+    /** Their process starts, and then never becomes ready. */
+    final Set<String> hangingDigests = new HashSet<>();
+
+    final Map<String, ModelSignature> signaturesByDigest = new HashMap<>();
+    /** Loads with another runtime or less memory fail. */
+    Predicate<ModelPolicy> loadable = _ -> true;
+    /** The share of the requests that every digest rejects. */
+    double invalidRatio;
+
     final List<String> rejections = new ArrayList<>();
     final Map<String, Double> ratesByModel = new LinkedHashMap<>();
     private final Map<String, Long> serviceNanosByModel = new HashMap<>();
-    private final Map<String, Set<String>> cachingWorkersByDigest = new HashMap<>();
+    private final Map<String, Set<String>> cachingWorkersByDigest = new LinkedHashMap<>();
     PolicySnapshot policy = PolicySnapshot.NONE;
+    LeaderCore leader;
     Planner planner;
     long loadNanos = 3_050_000_000L;
     boolean storeDown;
@@ -59,6 +79,9 @@ final class SimulatedPool {
 
     int startingCount;
     int loadCount;
+    /** The loads that found no artifact on disk. */
+    int fetchingLoadCount;
+
     int prefetchCount;
     int evictionCount;
 
@@ -69,14 +92,8 @@ final class SimulatedPool {
 
     SimulatedPool(long seed) {
         random = new Random(seed);
-        planner = new Planner(scheduler, term, this::getCachingWorkers, this::sendAssignment);
-        scheduler.scheduleRepeating(Planner.ROUND_NANOS, () -> {
-            roundRunner.accept(planner::planRound);
-            BlockedModels blocked = planner.pollBlockedModels();
-            if (blocked != null) {
-                gateways.forEach(gateway -> gateway.router.applyBlockedModels(blocked));
-            }
-        });
+        leader = createLeader();
+        planner = leader.getPlanner();
         for (int index = 0; index < GATEWAY_COUNT; index++) {
             String gatewayId = "gateway-" + index;
             scheduler.schedule(
@@ -90,10 +107,11 @@ final class SimulatedPool {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(memoryMebibytes << 20)
                 .setMaxModels(maxModels)
+                .setCacheBytes(4 * (memoryMebibytes << 20))
                 .build();
     }
 
-    /** Returns a model with the digest {@code name.0}, no standby replicas and a quota that never binds. */
+    /** Returns a model with the digest {@code name.0}, no standby replicas, no prefetching and a quota that never binds. */
     ModelPolicy.Builder createModel(
             String name,
             Priority priority,
@@ -105,7 +123,9 @@ final class SimulatedPool {
         return ModelPolicy.newBuilder()
                 .setName(name)
                 .setPriority(priority)
-                .addApproved(ApprovedArtifact.newBuilder().setDigest(name + ".0"))
+                .addApproved(
+                        ApprovedArtifact.newBuilder().setDigest(name + ".0").setSizeBytes(memoryMebibytes << 20))
+                .setPrefetchDisabled(true)
                 .setActiveDigest(name + ".0")
                 .setMemoryBytes(memoryMebibytes << 20)
                 .setQuotaRate(1e6)
@@ -118,6 +138,13 @@ final class SimulatedPool {
         return Objects.requireNonNull(serviceNanosByModel.get(model));
     }
 
+    /** Returns the digests on the disk of the worker with that id. */
+    List<String> listCachedDigests(String workerId) {
+        return cachingWorkersByDigest.keySet().stream()
+                .filter(digest -> getCachingWorkers(digest).contains(workerId))
+                .toList();
+    }
+
     Set<String> getCachingWorkers(String digest) {
         return cachingWorkersByDigest.computeIfAbsent(digest, unused -> new HashSet<>());
     }
@@ -127,8 +154,13 @@ final class SimulatedPool {
         for (int index = 0; index < count; index++) {
             SimulatedGateway gateway = new SimulatedGateway(this, "router-" + gateways.size());
             gateways.add(gateway);
+            connectGateway(gateway);
             updatePolicy(next -> next.addGateways(GatewayMember.newBuilder().setId(gateway.id)));
         }
+    }
+
+    private void connectGateway(SimulatedGateway gateway) {
+        leader.onSessionOpened(NodeHello.newBuilder().setNodeId(gateway.id).build());
     }
 
     void addWorkers(int count, WorkerSpec spec) {
@@ -138,7 +170,8 @@ final class SimulatedPool {
     }
 
     void startWorker(String id, WorkerSpec spec) {
-        SimulatedWorker worker = new SimulatedWorker(this, id, spec);
+        SimulatedWorker worker = new SimulatedWorker(
+                this, id, spec.toBuilder().setArtifactAddress(id).build());
         workersById.put(id, worker);
         worker.connect(random.nextLong(50_000_000));
     }
@@ -150,15 +183,45 @@ final class SimulatedPool {
 
     /** Starts a new term. The workers find its leader within {@code spreadSeconds}. */
     void replaceLeader(double spreadSeconds) {
-        planner = new Planner(scheduler, ++term, this::getCachingWorkers, this::sendAssignment);
-        planner.applyPolicy(policy);
+        leader.close();
+        term++;
+        leader = createLeader();
+        planner = leader.getPlanner();
+        gateways.forEach(this::connectGateway);
         workersById.values().forEach(worker -> worker.connect(random.nextLong((long) (spreadSeconds * 1e9))));
     }
 
-    private void sendAssignment(String workerId, Assignment assignment) {
-        SimulatedWorker worker = sessionsById.get(workerId);
-        if (worker != null) {
-            worker.receiveAssignment(assignment);
+    private LeaderCore createLeader() {
+        return new LeaderCore(scheduler, new Random(term), term, policy, List.of(), new Host());
+    }
+
+    private final class Host implements LeaderHost {
+        @Override
+        public void sendMessage(String nodeId, ControllerMessage message) {
+            gateways.stream()
+                    .filter(gateway -> message.hasBlockedModels() && gateway.id.equals(nodeId))
+                    .forEach(gateway -> gateway.router.applyBlockedModels(message.getBlockedModels()));
+        }
+
+        @Override
+        public void sendAssignment(String workerId, Assignment assignment) {
+            SimulatedWorker worker = sessionsById.get(workerId);
+            if (worker != null) {
+                worker.receiveAssignment(assignment);
+            }
+        }
+
+        @Override
+        public void closeSession(String nodeId) {
+            sessionsById.remove(nodeId);
+        }
+
+        @Override
+        public void commitWorkerChanges(WorkerDirectory changes) {}
+
+        @Override
+        public void runRound(Runnable round) {
+            roundRunner.accept(round);
         }
     }
 
@@ -168,7 +231,7 @@ final class SimulatedPool {
         policy = new PolicySnapshot(next.build());
         gateways.forEach(gateway -> gateway.router.applyPolicy(policy));
         sessionsById.values().forEach(worker -> worker.receivePolicy(policy));
-        planner.applyPolicy(policy);
+        leader.applyPolicy(policy);
     }
 
     void addModels(ModelPolicy.Builder... models) {
@@ -188,7 +251,8 @@ final class SimulatedPool {
     void startRollout(String name, String digest) {
         updateModel(
                 name,
-                model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest(digest))
+                model -> model.addApproved(
+                                ApprovedArtifact.newBuilder().setDigest(digest).setSizeBytes(model.getMemoryBytes()))
                         .setPreviousDigest(model.getActiveDigest())
                         .setActiveDigest(digest));
     }
@@ -197,6 +261,7 @@ final class SimulatedPool {
         updateModel(name, model -> {
             ApprovedArtifact active = ApprovedArtifact.newBuilder()
                     .setDigest(model.getActiveDigest())
+                    .setSizeBytes(model.getMemoryBytes())
                     .build();
             return model.clearApproved().addApproved(active).clearPreviousDigest();
         });
@@ -228,7 +293,7 @@ final class SimulatedPool {
             if (count > 0 && model != null) {
                 ModelDemand.Builder demand =
                         ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
-                if (model.getApprovedCount() > 1) {
+                if (model.getApprovedCount() > 1 || invalidRatio > 0) {
                     addOutcomes(demand);
                 }
                 report.addModels(demand);
@@ -242,9 +307,14 @@ final class SimulatedPool {
         for (int index = 0; index < demand.getOfferedCount() && !ready.isEmpty(); index++) {
             String digest = ready.get(random.nextInt(ready.size())).getDigest();
             int failureCount = failingDigests.contains(digest) ? 1 : 0;
+            int invalidCount =
+                    rejectingDigests.contains(digest) || (invalidRatio > 0 && random.nextDouble() < invalidRatio)
+                            ? 1
+                            : 0;
             demand.addDigests(DigestOutcomes.newBuilder()
                     .setDigest(digest)
-                    .setResultCount(1 - failureCount)
+                    .setResultCount(1 - failureCount - invalidCount)
+                    .setInvalidCount(invalidCount)
                     .setModelFailureCount(failureCount));
         }
     }

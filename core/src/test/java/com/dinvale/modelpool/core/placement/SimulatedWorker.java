@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.core.placement;
 
-import static com.dinvale.modelpool.core.placement.WorkerState.HEARTBEAT_NANOS;
-
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -10,26 +8,30 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.SourceRequest;
+import com.dinvale.modelpool.api.proto.TrackerRequest;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One process of a production {@link WorkerCore}, with timed loads and an ordered link to the planner. */
 final class SimulatedWorker {
     private static final long LINK_NANOS = 1_000_000;
     private static final long FETCH_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long START_STEP_NANOS = 50_000_000;
-    private static final long PREFETCH_NANOS = 1_000_000_000;
     private static final long EXIT_NANOS = 20_000_000;
 
     final String id;
@@ -58,8 +60,9 @@ final class SimulatedWorker {
         this.spec = spec;
         core = new WorkerCore<>(id, spec, scheduler, new Host(), new NoPayloads(), this::sendReport);
         scheduler.schedule(
-                pool.random.nextLong(HEARTBEAT_NANOS),
-                () -> scheduler.scheduleRepeating(HEARTBEAT_NANOS, () -> sendMessage(NodeMessage.newBuilder())));
+                pool.random.nextLong(PlacementThresholds.LIVENESS.heartbeatNanos()),
+                () -> scheduler.scheduleRepeating(
+                        PlacementThresholds.LIVENESS.heartbeatNanos(), () -> sendMessage(NodeMessage.newBuilder())));
     }
 
     boolean isRunning() {
@@ -91,7 +94,9 @@ final class SimulatedWorker {
         scheduler.schedule(delayNanos, () -> {
             if (session == next) {
                 pool.sessionsById.put(id, this);
-                pool.planner.onWorkerConnected(id, spec);
+                pool.leader.onSessionOpened(
+                        NodeHello.newBuilder().setNodeId(id).setWorker(spec).build());
+                sendTrackerRequest(TrackerRequest.newBuilder().addAllCachedDigests(pool.listCachedDigests(id)));
                 applyPolicy(pool.policy);
                 core.onLeaderWelcome();
             }
@@ -101,7 +106,7 @@ final class SimulatedWorker {
     void kill() {
         killed = true;
         if (pool.sessionsById.remove(id, this)) {
-            pool.planner.onWorkerDisconnected(id);
+            pool.leader.onSessionClosed(id);
         }
     }
 
@@ -159,6 +164,30 @@ final class SimulatedWorker {
         return sendMessage(NodeMessage.newBuilder().setWorkerReport(report));
     }
 
+    private void sendTrackerRequest(TrackerRequest.Builder request) {
+        sendMessage(NodeMessage.newBuilder().setTracker(request));
+    }
+
+    /** Puts the artifact on disk after {@code nanos}, unless the fetch fails. */
+    private void fetchArtifact(String digest, long nanos, Consumer<Boolean> onEnded) {
+        if (pool.getCachingWorkers(digest).contains(id)) {
+            scheduler.schedule(0, () -> onEnded.accept(true));
+            return;
+        }
+        boolean sourceMissing = pool.storeDown && pool.getCachingWorkers(digest).isEmpty();
+        sendTrackerRequest(TrackerRequest.newBuilder()
+                .addFetches(SourceRequest.newBuilder().setDigest(digest)));
+        scheduler.schedule(sourceMissing ? FETCH_TIMEOUT_NANOS : nanos, () -> {
+            boolean fetched = !sourceMissing && !pool.unfetchingWorkers.contains(id);
+            if (fetched) {
+                pool.getCachingWorkers(digest).add(id);
+            }
+            TrackerRequest.Builder request = TrackerRequest.newBuilder();
+            sendTrackerRequest(fetched ? request.addCachedDigests(digest) : request.addDroppedDigests(digest));
+            onEnded.accept(fetched);
+        });
+    }
+
     private boolean sendMessage(NodeMessage.Builder builder) {
         if (!equals(pool.sessionsById.get(id))) {
             return false;
@@ -168,7 +197,7 @@ final class SimulatedWorker {
         int current = session;
         pool.scheduler.schedule(LINK_NANOS, () -> {
             if (session == current && equals(pool.sessionsById.get(id))) {
-                pool.planner.onWorkerMessage(id, message);
+                pool.leader.onMessage(id, message);
             }
         });
         return true;
@@ -178,21 +207,17 @@ final class SimulatedWorker {
             ModelPolicy model, ApprovedArtifact artifact, ReplicaHost.Events events) {
         pool.loadCount++;
         String digest = artifact.getDigest();
-        boolean cached = pool.getCachingWorkers(digest).contains(id);
-        long fetchNanos = cached ? 0 : (long) (model.getMemoryBytes() / SimulatedPool.LINK_BYTES_PER_NANO);
+        pool.fetchingLoadCount += pool.getCachingWorkers(digest).contains(id) ? 0 : 1;
         return new ReplicaHost.Instance<>() {
             private boolean stopped;
 
             @Override
             public void startProcess() {
-                if (pool.storeDown && pool.getCachingWorkers(digest).isEmpty()) {
-                    scheduler.schedule(
-                            FETCH_TIMEOUT_NANOS, () -> events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "no source"));
-                } else if (pool.startRate > 0) {
+                if (pool.startRate > 0) {
                     pool.startingCount++;
                     advanceStart(0);
                 } else {
-                    loadModel();
+                    scheduler.schedule(0, this::loadModel);
                 }
             }
 
@@ -207,16 +232,25 @@ final class SimulatedWorker {
             }
 
             private void loadModel() {
-                scheduler.schedule(fetchNanos + pool.loadNanos, () -> {
-                    pool.getCachingWorkers(digest).add(id);
-                    if (pool.unfetchingWorkers.contains(id)) {
-                        events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "the disk is full");
-                    } else if (pool.unloadableDigests.contains(digest)) {
-                        events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
+                events.onStarted();
+                fetchArtifact(digest, computeFetchNanos(artifact), fetched -> {
+                    if (fetched) {
+                        events.onLoading();
+                        scheduler.schedule(pool.loadNanos, this::finishLoad);
                     } else {
-                        events.onReady(ModelSignature.getDefaultInstance(), pool.getServiceNanos(model.getName()));
+                        events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "no source, or the disk is full");
                     }
                 });
+            }
+
+            private void finishLoad() {
+                if (pool.unloadableDigests.contains(digest) || !pool.loadable.test(model)) {
+                    events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
+                } else if (!pool.hangingDigests.contains(digest)) {
+                    events.onReady(
+                            pool.signaturesByDigest.getOrDefault(digest, ModelSignature.getDefaultInstance()),
+                            pool.getServiceNanos(model.getName()));
+                }
             }
 
             @Override
@@ -241,6 +275,10 @@ final class SimulatedWorker {
         };
     }
 
+    private static long computeFetchNanos(ApprovedArtifact artifact) {
+        return (long) (artifact.getSizeBytes() / SimulatedPool.LINK_BYTES_PER_NANO);
+    }
+
     private final class Host implements ReplicaHost<String> {
         @Override
         public Instance<String> createInstance(
@@ -251,11 +289,7 @@ final class SimulatedWorker {
         @Override
         public void prefetchArtifact(ApprovedArtifact artifact) {
             pool.prefetchCount++;
-            if (!pool.unfetchingWorkers.contains(id)) {
-                scheduler.schedule(
-                        PREFETCH_NANOS,
-                        () -> pool.getCachingWorkers(artifact.getDigest()).add(id));
-            }
+            fetchArtifact(artifact.getDigest(), computeFetchNanos(artifact), _ -> {});
         }
     }
 

@@ -1,0 +1,152 @@
+package com.dinvale.modelpool.core.leader;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.BlockedModels;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.transfer.Tracker;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * What one leader term does with workers, without I/O: it places replicas, gives fetches their sources, and tells the
+ * gateways which workers to dial and which models to refuse. Confined to the scheduler's thread.
+ */
+public final class LeaderCore implements AutoCloseable {
+    /** Workers that start together share one message and one log entry. */
+    private static final long ROSTER_PERIOD_NANOS = 100_000_000;
+    /** Gateways forget a list of blocked models after three of these periods. */
+    private static final long REPEAT_PERIOD_NANOS = 1_000_000_000;
+    /** Bounds the state where every restart brings a new worker id. */
+    private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
+
+    private final LeaderHost host;
+    private final Planner planner;
+    private final Tracker tracker;
+    private final WorkerRoster roster;
+    private final Set<String> gatewayIds = new LinkedHashSet<>();
+    private final List<Scheduler.Timer> timers;
+    private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
+
+    /** {@code knownWorkers} is the replicated worker directory. */
+    public LeaderCore(
+            Scheduler scheduler,
+            RandomGenerator random,
+            long term,
+            PolicySnapshot policy,
+            List<WorkerAddress> knownWorkers,
+            LeaderHost host) {
+        this.host = host;
+        planner = new Planner(scheduler, term, host::sendAssignment);
+        planner.applyPolicy(policy);
+        tracker = new Tracker(scheduler, random);
+        roster = new WorkerRoster(knownWorkers);
+        timers = List.of(
+                scheduler.scheduleRepeating(Planner.ROUND_NANOS, () -> host.runRound(this::runRound)),
+                scheduler.scheduleRepeating(ROSTER_PERIOD_NANOS, this::publishRoster),
+                scheduler.scheduleRepeating(REPEAT_PERIOD_NANOS, this::runMaintenance),
+                scheduler.schedule(LOST_WORKER_RETENTION_NANOS, roster::removeAbsentWorkers));
+    }
+
+    public Planner getPlanner() {
+        return planner;
+    }
+
+    /** Receives each committed policy, once it has been sent to the nodes. */
+    public void applyPolicy(PolicySnapshot policy) {
+        planner.applyPolicy(policy);
+    }
+
+    /** An earlier session of the node must have been closed. */
+    public void onSessionOpened(NodeHello hello) {
+        String id = hello.getNodeId();
+        if (hello.hasWorker()) {
+            roster.addWorker(hello);
+            tracker.addWorker(
+                    id,
+                    hello.getWorker().getArtifactAddress(),
+                    planner.onWorkerConnected(id, hello.getWorker())::isResponsive,
+                    reply -> host.sendMessage(
+                            id, ControllerMessage.newBuilder().setTracker(reply).build()));
+        } else {
+            gatewayIds.add(id);
+            host.sendMessage(
+                    id,
+                    ControllerMessage.newBuilder()
+                            .setWorkerDirectory(roster.createDirectory())
+                            .build());
+        }
+    }
+
+    /** Receives every message after the hello, heartbeats included. */
+    public void onMessage(String nodeId, NodeMessage message) {
+        if (message.hasDemandReport()) {
+            planner.onDemandReport(nodeId, message.getDemandReport());
+        } else {
+            planner.onWorkerMessage(nodeId, message);
+        }
+        if (message.hasTracker()) {
+            tracker.onRequest(nodeId, message.getTracker());
+        }
+    }
+
+    public void onSessionClosed(String nodeId) {
+        gatewayIds.remove(nodeId);
+        tracker.removeWorker(nodeId);
+        planner.onWorkerDisconnected(nodeId);
+    }
+
+    /** Forgets a lost worker. Its session is closed too, so that it says hello again if it returns. */
+    public void removeWorker(String workerId) {
+        host.closeSession(workerId);
+        tracker.removeWorker(workerId);
+        planner.removeWorker(workerId);
+        roster.removeWorker(workerId);
+    }
+
+    private void runRound() {
+        planner.planRound();
+        BlockedModels next = planner.listBlockedModels();
+        if (!next.equals(blockedModels)) {
+            blockedModels = next;
+            publishBlockedModels();
+        }
+    }
+
+    private void runMaintenance() {
+        planner.createInspector().listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
+        if (blockedModels.getModelsCount() > 0) {
+            publishBlockedModels();
+        }
+    }
+
+    private void publishBlockedModels() {
+        sendToGateways(ControllerMessage.newBuilder().setBlockedModels(blockedModels));
+    }
+
+    private void publishRoster() {
+        WorkerDirectory changes = roster.takeChanges();
+        if (changes != null) {
+            sendToGateways(ControllerMessage.newBuilder().setWorkerDirectory(changes));
+            host.commitWorkerChanges(changes);
+        }
+    }
+
+    private void sendToGateways(ControllerMessage.Builder builder) {
+        ControllerMessage message = builder.build();
+        List.copyOf(gatewayIds).forEach(id -> host.sendMessage(id, message));
+    }
+
+    @Override
+    public void close() {
+        timers.forEach(Scheduler.Timer::cancel);
+        planner.close();
+    }
+}

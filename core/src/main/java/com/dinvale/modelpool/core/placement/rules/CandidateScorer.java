@@ -1,0 +1,159 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a worker can take the replica of one {@link ReplicaRequest}, and at what cost. */
+final class CandidateScorer {
+    /**
+     * One way to satisfy the request.
+     *
+     * @param existing the replica to promote; null for a load
+     * @param victims all replicas that must be evicted first
+     * @param inheritsReserve the replica is loaded beside its predecessor, and gets its reserve when it is ready
+     */
+    record Candidate(
+            Occupancy occupancy,
+            @Nullable Replica existing,
+            List<Replica> victims,
+            boolean inheritsReserve,
+            double cost) {}
+
+    private final ClusterState state;
+    private final ReplicaRequest request;
+    private final ModelState model;
+    private final VictimSelector victims;
+    private final Set<WorkerState> holders;
+
+    CandidateScorer(ClusterState state, ReplicaRequest request, VictimSelector victims) {
+        this.state = state;
+        this.request = request;
+        this.victims = victims;
+        model = request.model();
+        holders = state.getArtifacts().getHolders(request.version().getDigest());
+    }
+
+    /** Returns null if the worker cannot take the replica. {@code suppliedSlots} is what the model has so far. */
+    @Nullable
+    Candidate evaluateWorker(Occupancy occupancy, boolean mayLoad, double suppliedSlots) {
+        if (!occupancy.getWorker().isSchedulable()) {
+            return null;
+        }
+        Replica existing = null;
+        boolean inheritsReserve = false;
+        for (Replica replica : occupancy.getReplicas()) {
+            if (replica.getModel() != model) {
+                continue;
+            }
+            boolean sameVersion = replica.getVersion().equals(request.version());
+            if (!sameVersion && (request.purpose() == Purpose.ROLLOUT || replica.isRetiring())) {
+                inheritsReserve |= request.isPinned() && replica.isPinned();
+            } else if (replica.isRetiring()
+                    || replica.getReplicaClass().getNumber()
+                            >= request.replicaClass().getNumber()) {
+                return null;
+            } else {
+                existing = replica;
+            }
+        }
+        if (inheritsReserve && request.purpose() != Purpose.ROLLOUT) {
+            return null;
+        }
+        // A canary should have slots of its own, so that it gets requests. Later successors keep the packing as it is.
+        double cost = !inheritsReserve
+                ? computeFitCost(state, request, occupancy)
+                : model.getRollout().getPhase() == Rollout.Phase.CANARY ? COSTS.missingReserve() : 0;
+        if (Double.isInfinite(cost) || (existing == null && !mayLoad)) {
+            return null;
+        }
+        if (existing != null) {
+            cost -= existing.isReady() ? COSTS.load() : 0;
+            return new Candidate(occupancy, existing, List.of(), inheritsReserve, cost);
+        }
+        VictimSelector.Selection selection = victims.selectVictims(occupancy, suppliedSlots);
+        if (selection == null) {
+            return null;
+        }
+        cost += COSTS.load() + selection.cost() + (holders.contains(occupancy.getWorker()) ? 0 : COSTS.fetch());
+        if (request.replicaClass() == ReplicaClass.ELASTIC && !hasStrandedSlots(state, request, occupancy)) {
+            // Demand that gets only part of a worker's slots needs further loads, each with its own victims.
+            int slotCount = occupancy.getWorker().getSpec().getSlotCount();
+            double usableSlots = Math.min(slotCount, model.getSlots().getRequiredSlots() - suppliedSlots);
+            cost += COSTS.load() * Math.max(0, usableSlots - occupancy.estimateSharedSlots(model)) / slotCount;
+        }
+        return new Candidate(occupancy, null, selection.replicas(), inheritsReserve, cost);
+    }
+
+    /** Returns the part of the cost that depends on neither evictions nor the disk; infinite if no slot is usable. */
+    static double computeFitCost(ClusterState state, ReplicaRequest request, Occupancy occupancy) {
+        ModelState model = request.model();
+        double availableSlots = occupancy.estimateSharedSlots(model);
+        if (occupancy.getSharedSlots() <= 0
+                || (request.replicaClass() == ReplicaClass.ELASTIC && availableSlots < DEMAND.minSlots())) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double cost = COSTS.contention()
+                * (1 - availableSlots / occupancy.getWorker().getSpec().getSlotCount());
+        for (Replica other : occupancy.getReplicas()) {
+            cost += other.getModel() != model && outlastsRequest(other, request) ? COSTS.occupancy() : 0;
+        }
+        cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;
+        if (request.isPinned()) {
+            return cost + computeReserveCost(request, occupancy);
+        }
+        // A critical standby replica is there to be promoted, which takes a whole slot.
+        return cost + (model.isCritical() && occupancy.limitReserve(model, 1) < 1 ? COSTS.missingReserve() : 0);
+    }
+
+    private static double computeReserveCost(ReplicaRequest request, Occupancy occupancy) {
+        ModelState model = request.model();
+        int slotCount = occupancy.getWorker().getSpec().getSlotCount();
+        double slots = request.reservedSlots();
+        double missingSlots = slots - occupancy.getUnreservedSlots();
+        if (occupancy.hasReplica(replica -> replica.isPinned() && replica.isRetiring())
+                || (missingSlots > SLOT_TOLERANCE && request.purpose() == Purpose.ROLLOUT && slots <= slotCount)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double cost = missingSlots > SLOT_TOLERANCE ? COSTS.missingReserve() * (1 + missingSlots / slots) : 0;
+        if (model.isCritical() && slots > 0) {
+            // Reducing the shares of other reserves is the last resort.
+            cost += occupancy.limitReserve(model, 1) < 1 ? 10 * COSTS.lastSharedSlot() : 0;
+            if (slots >= occupancy.getSharedSlots()) {
+                cost += slots < slotCount ? COSTS.lastSharedSlot() : 0;
+                for (Replica other : occupancy.getReplicas()) {
+                    boolean starved = other.getModel() != model && other.isPinned() && other.getExclusiveSlots() == 0;
+                    cost += starved ? 2 * COSTS.lastSharedSlot() : 0;
+                }
+            }
+        }
+        return cost;
+    }
+
+    /** Returns whether the largest model does not fit on the worker, so that only a smaller one can use its slots. */
+    private static boolean hasStrandedSlots(ClusterState state, ReplicaRequest request, Occupancy occupancy) {
+        ModelState largest = state.findLargestModel();
+        return largest != null
+                && largest.getMemoryBytes() > request.version().getMemoryBytes()
+                && largest.getMemoryBytes() <= occupancy.getWorker().getSpec().getMemoryBytes()
+                && !occupancy.canFit(
+                        largest, other -> other.getModel() != request.model() && outlastsRequest(other, request));
+    }
+
+    /** Returns whether {@code other} would outlast the requested replica in a contest for memory. */
+    private static boolean outlastsRequest(Replica other, ReplicaRequest request) {
+        return other.isPinned() || (!request.isPinned() && !other.isStandby());
+    }
+}

@@ -1,0 +1,195 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.ROLLOUT;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.state.Action;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.SlotEstimate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
+public final class DemandRules {
+    /** In the order in which they apply. They precede the estimate of the supply. */
+    public static final List<Rule> REPLACEMENT_RULES =
+            List.of(DemandRules::loadCanary, DemandRules::evictExcess, DemandRules::retireObsolete);
+
+    private DemandRules() {}
+
+    /** Returns whether the model lacks slots, and may search for more replicas now. */
+    public static boolean canGrow(ModelState model, long nowNanos) {
+        return model.getSlots().isBelowTarget()
+                && model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) >= 0
+                && !model.isDemandRefused(nowNanos);
+    }
+
+    /** Returns the models that can grow, by priority and then by need. */
+    public static List<ModelState> listGrowingModels(ClusterState state) {
+        long nowNanos = state.getNanos();
+        // Models without a replica go first, in the order of their arrival, so that none waits longer than predicted.
+        ToDoubleFunction<ModelState> need = model -> !state.getReplicas(model).isEmpty()
+                ? model.computePressure(
+                        model.getSlots().getBusySlots(), model.getSlots().getSuppliedSlots())
+                : model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
+                        ? (double) model.getObstacleAgeNanos(Purpose.DEMAND, nowNanos)
+                        : -1 / model.getSlots().getBusySlots();
+        return state.getModels().stream()
+                .filter(model -> canGrow(model, nowNanos))
+                .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
+                        .thenComparing(model -> state.getReplicas(model).isEmpty())
+                        .thenComparingDouble(need)
+                        .reversed())
+                .toList();
+    }
+
+    /** Raises standby replicas to elastic ones, and then loads more. */
+    public static List<Action> scaleOut(ClusterState state, ModelState model) {
+        // Halfway to the margin of scale-in, so that noise in the rate does not add replicas one by one.
+        double requiredSlots = model.getSlots().getRequiredSlots();
+        double targetSlots = requiredSlots * (1 + DEMAND.scaleMargin()) / 2;
+        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND);
+        int loadLimit = model.getMaxReplicas() - state.countReplicas(model, replica -> !replica.isRetiring());
+        // Promotions need no scan of the workers, and most requests for an idle model need only one.
+        WorkerSearch search = fillSlots(new WorkerSearch(state, request, 0), targetSlots);
+        if (search.getSuppliedSlots() < requiredSlots && loadLimit > 0) {
+            search = fillSlots(new WorkerSearch(state, request, loadLimit), targetSlots);
+        }
+        // A queued model whose turn has come keeps it until a replica can be evicted.
+        return search.getActions().isEmpty() && !search.isFailing() && ColdStarts.isQueued(state, model)
+                ? List.of()
+                : search.finishSearch(search.getSuppliedSlots() >= requiredSlots);
+    }
+
+    private static WorkerSearch fillSlots(WorkerSearch search, double targetSlots) {
+        boolean placed = true;
+        while (placed && search.getSuppliedSlots() < targetSlots) {
+            placed = search.placeReplica(0);
+        }
+        return search;
+    }
+
+    /** Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced. */
+    public static List<Action> scaleIn(ClusterState state, ModelState model) {
+        SlotEstimate estimate = model.getSlots();
+        if (estimate.isBelowTarget()) {
+            return List.of();
+        }
+        List<Action> actions = new ArrayList<>(WorkerSearch.clearObstacle(model, Purpose.DEMAND));
+        double retainedSlots = DEMAND.scaleMargin() * estimate.getPeakRequiredSlots();
+        double slots = estimate.getSuppliedSlots();
+        // A new leader has no peak yet, and a load that requests wait for must not be displaced by the next one.
+        List<Replica> elastic = state.selectReplicas(
+                model,
+                replica -> replica.getReplicaClass() == ReplicaClass.ELASTIC
+                        && !replica.isRetiring()
+                        && !state.getStartingReplicas().contains(replica)
+                        && replica.getWorker().isAssignable()
+                        && (model.isHeldCanary() || !replica.isCanary())
+                        && (retainedSlots == 0
+                                || (replica.isReady()
+                                        && state.getNanos() - replica.getReadyNanos() >= DEMAND.idleNanos())));
+        elastic.sort(Comparator.comparingDouble(state::estimateSlots));
+        for (Replica replica : elastic) {
+            slots -= state.estimateSlots(replica);
+            if (retainedSlots == 0 || slots >= retainedSlots) {
+                actions.add(new Action.Assign(replica, ReplicaClass.STANDBY, 0));
+            }
+        }
+        return actions;
+    }
+
+    /** A model without a reserve proves a new version on one elastic replica. */
+    private static List<Action> loadCanary(ClusterState state, ModelState model) {
+        if (model.getReserveReplicas() > 0 || model.getRetryAgeNanos(Purpose.ROLLOUT, state.getNanos()) < 0) {
+            return List.of();
+        }
+        Rollout rollout = model.getRollout();
+        if (rollout.getPhase() != Rollout.Phase.CANARY || state.countReplicas(model, Replica::isCanary) > 0) {
+            return WorkerSearch.clearObstacle(model, Purpose.ROLLOUT);
+        }
+        WorkerSearch search = new WorkerSearch(
+                state, new ReplicaRequest(model, rollout.getVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT), 1);
+        return search.finishSearch(search.placeReplica(0));
+    }
+
+    private static List<Action> evictExcess(ClusterState state, ModelState model) {
+        if (state.getReplicas(model).size() <= model.getMaxReplicas()
+                || model.getRollout().getPhase() == Rollout.Phase.CANARY) {
+            return List.of();
+        }
+        int count = state.countReplicas(
+                model, replica -> replica.isServing() && !state.isLeaving(replica) && !replica.isOutdated());
+        return state
+                .selectReplicas(
+                        model,
+                        replica -> !replica.isPinned() && replica.getWorker().isAssignable())
+                .stream()
+                .sorted(Comparator.comparing(replica -> !replica.isStandby()))
+                .limit(Math.max(0, count - model.getMaxReplicas()))
+                .<Action>map(replica -> new Action.Evict(
+                        replica, Eviction.Cause.SCALED_IN, "max_replicas is " + model.getMaxReplicas()))
+                .toList();
+    }
+
+    /** Replaces unpinned replicas that are outdated or on a worker that they must leave. */
+    private static List<Action> retireObsolete(ClusterState state, ModelState model) {
+        Rollout.Phase phase = model.getRollout().getPhase();
+        List<Replica> obsolete = state.selectReplicas(
+                model,
+                replica -> !replica.isPinned()
+                        && (state.isLeaving(replica) || (phase != Rollout.Phase.CANARY && replica.isOutdated())));
+        if (obsolete.isEmpty()) {
+            return List.of();
+        }
+        long nowNanos = state.getNanos();
+        boolean halted = phase == Rollout.Phase.HALTED;
+        List<Replica> replicas = state.getReplicas(model);
+        double batchSize = Math.ceil(ROLLOUT.unpinnedBatchShare() * replicas.size() - SLOT_TOLERANCE)
+                - state.countReplicas(model, Replica::isRetiring);
+        boolean successorsPending = model.isFailingToLoad(nowNanos)
+                || model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
+                || replicas.stream()
+                        .anyMatch(replica -> !replica.isRetiring()
+                                && !replica.isStandby()
+                                && !replica.isCanary()
+                                && replica.getWorker().isResponsive()
+                                && !replica.isEstablished(nowNanos));
+        boolean otherServes = replicas.stream()
+                .anyMatch(replica ->
+                        replica.isServing() && !state.isLeaving(replica) && !(halted && replica.isOutdated()));
+        List<Action> actions = new ArrayList<>();
+        for (Replica replica : obsolete) {
+            boolean unneeded = !replica.isReady()
+                    || model.getSlots().getBusySlots() == 0
+                    || (halted && otherServes && replica.isOutdated());
+            // Without a successor, the last replica of a busy model stays, unless it is in its successor's way.
+            boolean replaced = replica.isRetiring()
+                    && !successorsPending
+                    && nowNanos - replica.getRetiringSinceNanos() > LOADS.retryNanos() + 2 * LOADS.roundNanos()
+                    && (otherServes
+                            || replica.isOutdated()
+                            || state.getOccupancy(replica.getWorker()).getSharedSlots() <= 0);
+            if ((unneeded || replaced) && replica.getWorker().isAssignable()) {
+                String message = replica.isOutdated()
+                        ? "its version is outdated or has failed"
+                        : "its worker has no slot for it or is being emptied";
+                actions.add(new Action.Evict(replica, Eviction.Cause.REPLACED, message));
+            } else if (!replica.isRetiring() && (state.isLeaving(replica) || halted || batchSize-- > 0)) {
+                actions.add(new Action.Retire(replica, true));
+            }
+        }
+        return actions;
+    }
+}

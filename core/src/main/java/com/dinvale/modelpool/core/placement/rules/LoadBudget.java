@@ -1,0 +1,84 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The one limit on loads: a machine runs one process start or prefetch per CPU. A load counts only those of its own or
+ * a higher rank, so it never waits for a lower one. A process that has started no longer counts, however long its model
+ * takes to load.
+ */
+final class LoadBudget {
+    /** From lowest to highest. */
+    enum Rank {
+        PREFETCH,
+        STANDBY,
+        NORMAL,
+        CRITICAL;
+
+        static Rank of(ModelState model, ReplicaClass replicaClass) {
+            return replicaClass == ReplicaClass.STANDBY ? STANDBY : model.isCritical() ? CRITICAL : NORMAL;
+        }
+    }
+
+    private final ClusterState state;
+    private final Rank rank;
+    private final Map<String, Integer> countsByMachine = new HashMap<>();
+    private final Set<WorkerState> chargedWorkers = new HashSet<>();
+    private int fullMachineCount;
+
+    LoadBudget(ClusterState state, Rank rank) {
+        this.state = state;
+        this.rank = rank;
+        long nowNanos = state.getNanos();
+        for (Replica replica : state.getStartingReplicas()) {
+            if (Rank.of(replica.getModel(), replica.getReplicaClass()).compareTo(rank) >= 0
+                    && replica.getWorker().isSchedulable()
+                    && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()) {
+                chargeLoad(replica.getWorker());
+            }
+        }
+        for (Occupancy occupancy : rank == Rank.PREFETCH ? state.getOccupancies() : List.<Occupancy>of()) {
+            WorkerState worker = occupancy.getWorker();
+            if (worker.isSchedulable() && state.getArtifacts().findPrefetch(worker, nowNanos) != null) {
+                chargeLoad(worker);
+            }
+        }
+    }
+
+    /** Returns whether no machine has any budget left. */
+    boolean isExhausted() {
+        return fullMachineCount > 0 && fullMachineCount >= state.getMachineCount();
+    }
+
+    /** Standby replicas and prefetches also wait until the worker's link is free of other loads. */
+    boolean allowsLoad(Occupancy occupancy) {
+        WorkerState worker = occupancy.getWorker();
+        return countsByMachine.getOrDefault(worker.getMachineId(), 0) < worker.getMachineBudget()
+                && (rank.compareTo(Rank.NORMAL) >= 0
+                        || !(chargedWorkers.contains(worker)
+                                || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));
+    }
+
+    int getChargedWorkerCount() {
+        return chargedWorkers.size();
+    }
+
+    void chargeLoad(WorkerState worker) {
+        chargedWorkers.add(worker);
+        int count = countsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
+        fullMachineCount += count == worker.getMachineBudget() ? 1 : 0;
+    }
+}

@@ -1,0 +1,192 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.core.placement.state.Action;
+import com.dinvale.modelpool.core.placement.state.ArtifactState;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Puts artifacts on the disks of the workers that could need them, so that neither a surge nor the replacement of a
+ * reserve has to fetch. Every model's first copy and the replacements of its reserve come first, then what the quotas
+ * could need; in both, critical models and then the largest, whose fetch takes longest (journal/prefetch.md).
+ */
+public final class PrefetchRules {
+    /** Bounds the duration of a plan. The models after this many with missing copies are planned when those are done. */
+    private static final int MAX_SCAN_COUNT = 32;
+
+    private record Choice(Occupancy occupancy, double cost) {}
+
+    private final ClusterState state;
+    private final ArtifactState artifacts;
+    private final long nowNanos;
+    private final LoadBudget budget;
+    /** The cache's bytes that replicas and the goals so far leave, for each schedulable worker. */
+    private final Map<WorkerState, Long> freeBytesByWorker = new LinkedHashMap<>();
+    /** The workers whose copy of a digest, present or planned, {@link #freeBytesByWorker} accounts for. */
+    private final Map<String, Set<WorkerState>> retainedByDigest = new HashMap<>();
+
+    private final List<Action> actions = new ArrayList<>();
+    private final Map<ModelState, PrefetchPlan.Readiness> readinessByModel = new HashMap<>();
+    private int scanCount;
+    private int pendingCopies;
+    private long pendingBytes;
+
+    private PrefetchRules(ClusterState state) {
+        this.state = state;
+        artifacts = state.getArtifacts();
+        nowNanos = state.getNanos();
+        budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
+    }
+
+    public static PrefetchPlan planPrefetches(ClusterState state) {
+        PrefetchRules rules = new PrefetchRules(state);
+        state.getOccupancies().forEach(rules::addWorker);
+        state.getModels().forEach(model -> rules.planModel(model, false));
+        state.getModels().forEach(model -> rules.planModel(model, true));
+        return new PrefetchPlan(
+                rules.actions,
+                rules.readinessByModel,
+                rules.pendingCopies,
+                rules.pendingBytes,
+                Math.max(1, rules.budget.getChargedWorkerCount()));
+    }
+
+    private void addWorker(Occupancy occupancy) {
+        WorkerState worker = occupancy.getWorker();
+        if (worker.isSchedulable()) {
+            freeBytesByWorker.put(worker, worker.getSpec().getCacheBytes());
+            for (Replica replica : occupancy.getReplicas()) {
+                retainCopy(worker, Objects.requireNonNull(replica.getModel().findArtifact(replica.getDigest())));
+            }
+        }
+    }
+
+    private Set<WorkerState> getRetained(ApprovedArtifact artifact) {
+        return retainedByDigest.computeIfAbsent(artifact.getDigest(), _ -> new HashSet<>());
+    }
+
+    private void retainCopy(WorkerState worker, ApprovedArtifact artifact) {
+        if (getRetained(artifact).add(worker)) {
+            freeBytesByWorker.merge(worker, -artifact.getSizeBytes(), Long::sum);
+        }
+    }
+
+    private void planModel(ModelState model, boolean forSurge) {
+        ApprovedArtifact artifact =
+                model.findArtifact(model.getRollout().getTargetVersion().getDigest());
+        if (artifact == null) {
+            return;
+        }
+        // Twice the replacements, because some of the chosen workers fail with the reserve, or are full by then.
+        int count = Math.max(model.getReserveReplicas(), forSurge ? ReplicaTargets.countQuotaReplicas(state, model) : 1)
+                + 2 * ReplicaTargets.countFailoverReplicas(model);
+        int requiredCount = Math.min(count, freeBytesByWorker.size());
+        Set<WorkerState> holders = artifacts.getHolders(artifact.getDigest());
+        Set<WorkerState> retained = getRetained(artifact);
+        for (WorkerState holder : holders) {
+            if (retained.size() < requiredCount && !retained.contains(holder) && canHost(holder, model, artifact)) {
+                retainCopy(holder, artifact);
+            }
+        }
+        long bytesBefore = pendingBytes;
+        if (retained.size() < requiredCount && !model.getPolicy().getPrefetchDisabled()) {
+            requiredCount -= addCopies(model, artifact, requiredCount - retained.size(), forSurge);
+        }
+        int cachedCount = (int) retained.stream().filter(holders::contains).count();
+        long ownBytes = pendingBytes - bytesBefore;
+        readinessByModel.merge(
+                model,
+                new PrefetchPlan.Readiness(
+                        requiredCount,
+                        Math.min(requiredCount, cachedCount),
+                        ownBytes,
+                        ownBytes == 0 ? 0 : pendingBytes),
+                (first, second) -> new PrefetchPlan.Readiness(
+                        second.requiredCopies(),
+                        second.cachedCopies(),
+                        first.pendingBytes() + second.pendingBytes(),
+                        Math.max(first.queuedBytes(), second.queuedBytes())));
+    }
+
+    /** Returns whether the model could have a replica on {@code worker} beside the pinned ones. */
+    private boolean canHost(WorkerState worker, ModelState model) {
+        Occupancy occupancy = state.getOccupancy(worker);
+        return occupancy.canFit(model, Replica::isPinned)
+                && (occupancy.getSharedSlots() > 0 || occupancy.hasReplica(replica -> replica.getModel() == model));
+    }
+
+    private boolean canHost(WorkerState worker, ModelState model, ApprovedArtifact artifact) {
+        return freeBytesByWorker.getOrDefault(worker, -1L) >= artifact.getSizeBytes() && canHost(worker, model);
+    }
+
+    /** Plans up to {@code missingCount} copies, and returns how many of them no worker could ever use. */
+    private int addCopies(ModelState model, ApprovedArtifact artifact, int missingCount, boolean forSurge) {
+        if (scanCount >= MAX_SCAN_COUNT) {
+            addPending(artifact, missingCount);
+            return 0;
+        }
+        ReplicaRequest request = forSurge || model.getReserveReplicas() == 0
+                ? new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY)
+                : new ReplicaRequest(model, ReplicaClass.PINNED, model.getEvenReserveSlots(), Purpose.RESERVE);
+        Set<WorkerState> retained = getRetained(artifact);
+        List<Choice> choices = new ArrayList<>();
+        int hostCount = 0;
+        for (Map.Entry<WorkerState, Long> entry : freeBytesByWorker.entrySet()) {
+            WorkerState worker = entry.getKey();
+            if (!retained.contains(worker) && canHost(worker, model)) {
+                hostCount++;
+                Occupancy occupancy = state.getOccupancy(worker);
+                if (artifact.equals(artifacts.findPrefetch(worker, nowNanos))) {
+                    choices.add(new Choice(occupancy, Double.NEGATIVE_INFINITY));
+                } else if (entry.getValue() >= artifact.getSizeBytes()
+                        && worker.getSpec().getCacheBytes() > 0
+                        && !artifacts.wasPrefetchedRecently(worker, artifact.getDigest(), nowNanos)) {
+                    choices.add(new Choice(occupancy, computeCost(request, occupancy, entry.getValue())));
+                }
+            }
+        }
+        scanCount += choices.isEmpty() ? 0 : 1;
+        choices.sort(Comparator.comparingDouble(Choice::cost));
+        for (Choice choice : choices.subList(0, Math.min(missingCount, choices.size()))) {
+            WorkerState worker = choice.occupancy().getWorker();
+            retainCopy(worker, artifact);
+            addPending(artifact, 1);
+            if (budget.allowsLoad(choice.occupancy())) {
+                budget.chargeLoad(worker);
+                actions.add(new Action.Prefetch(worker, artifact));
+            }
+        }
+        return Math.max(0, missingCount - hostCount);
+    }
+
+    /** A successor prefers its predecessor's worker. Otherwise this is a load's own choice, and then the emptier cache. */
+    private double computeCost(ReplicaRequest request, Occupancy occupancy, long freeBytes) {
+        double cost = occupancy.hasReplica(replica -> replica.getModel() == request.model())
+                ? -COSTS.load()
+                : CandidateScorer.computeFitCost(state, request, occupancy);
+        return cost
+                - COSTS.fetch() * freeBytes / occupancy.getWorker().getSpec().getCacheBytes();
+    }
+
+    private void addPending(ApprovedArtifact artifact, int count) {
+        pendingCopies += count;
+        pendingBytes += count * artifact.getSizeBytes();
+    }
+}

@@ -1,0 +1,31 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
+
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.SlotEstimate;
+
+/** How many replicas a model could need, by its policy alone. */
+final class ReplicaTargets {
+    private ReplicaTargets() {}
+
+    /** Returns the replicas that traffic at the quota would need; 1 while the service time is unknown. */
+    static int countQuotaReplicas(ClusterState state, ModelState model) {
+        double busySlots = model.getPolicy().getQuotaRate() * model.getSlots().getServiceNanos() / SECOND;
+        double sharedSlots = SlotEstimate.addHeadroom(busySlots) - (model.isCritical() ? model.getReserveSlots() : 0);
+        double limit = Math.min(model.getMaxReplicas(), state.getOccupancies().size());
+        return (int) Math.min(limit, Math.max(1, Math.ceil(sharedSlots / state.getMeanSharedSlots())));
+    }
+
+    /** Returns how many pinned replicas the pool is prepared to replace at once. */
+    static int countFailoverReplicas(ModelState model) {
+        return (int) Math.ceil(RESIDENCY.failoverShare() * model.getReserveReplicas());
+    }
+
+    /** Returns the rank of the model's standby replica number {@code ordinal}, from 1. A higher rank displaces a lower. */
+    static long getStandbyRank(ModelState model, int ordinal) {
+        return model.isCritical() && ordinal <= countFailoverReplicas(model) ? Long.MAX_VALUE : model.getMemoryBytes();
+    }
+}

@@ -1,0 +1,162 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
+
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.SlotEstimate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the replicas to evict for the loads of one search. It never chooses a pinned one. */
+final class VictimSelector {
+    /** The replicas to evict, and the cost of losing them. */
+    record Selection(List<Replica> replicas, double cost) {}
+
+    private record Victim(Replica replica, double cost) {}
+
+    private final ClusterState state;
+    private final ReplicaRequest request;
+    private final long nowNanos;
+    /** The victims of this search, which the state still has. */
+    private final Map<ModelState, Integer> evictionCounts = new HashMap<>();
+
+    private final Map<ModelState, Integer> standbyCounts = new HashMap<>();
+
+    VictimSelector(ClusterState state, ReplicaRequest request) {
+        this.state = state;
+        this.request = request;
+        nowNanos = state.getNanos();
+    }
+
+    void recordEviction(Replica victim) {
+        evictionCounts.merge(victim.getModel(), 1, Integer::sum);
+        standbyCounts.put(victim.getModel(), countStandby(victim.getModel()) - (victim.isStandby() ? 1 : 0));
+    }
+
+    private int countReplicas(ModelState model) {
+        return state.getReplicas(model).size() - evictionCounts.getOrDefault(model, 0);
+    }
+
+    private int countStandby(ModelState model) {
+        return standbyCounts.computeIfAbsent(model, _ -> state.countReplicas(model, Replica::isStandby));
+    }
+
+    /**
+     * Returns null if the replica does not fit even after every permitted eviction. {@code suppliedSlots} is what the
+     * requesting model has so far.
+     */
+    @Nullable
+    Selection selectVictims(Occupancy occupancy, double suppliedSlots) {
+        WorkerSpec spec = occupancy.getWorker().getSpec();
+        long missingBytes = request.version().getMemoryBytes() - spec.getMemoryBytes();
+        int missingCount = 1 - spec.getMaxModels();
+        // A replica of the same digest with another runtime or memory cannot stay beside the new one.
+        Replica conflict = occupancy.findByDigest(
+                request.model().getName(), request.version().getDigest());
+        if (conflict != null && (conflict.getModel() != request.model() || !isEvictable(conflict))) {
+            return null;
+        }
+        for (Replica replica : occupancy.getReplicas()) {
+            missingBytes += replica == conflict ? 0 : replica.getMemoryBytes();
+            missingCount += replica == conflict ? 0 : 1;
+        }
+        List<Victim> victims = new ArrayList<>(0);
+        if (missingBytes > 0 || missingCount > 0) {
+            for (Replica replica : occupancy.getReplicas()) {
+                if (replica != conflict && isEvictable(replica)) {
+                    victims.add(new Victim(replica, computeCost(replica)));
+                    missingBytes -= replica.getMemoryBytes();
+                    missingCount--;
+                }
+            }
+        }
+        if (missingBytes > 0 || missingCount > 0) {
+            return null;
+        }
+        // Keep the most valuable replicas that still fit.
+        victims.sort(Comparator.comparingDouble(victim -> -victim.cost()));
+        List<Replica> selected = new ArrayList<>(conflict == null ? List.of() : List.of(conflict));
+        double cost = 0;
+        double pressure = 0;
+        for (Victim victim : victims) {
+            Replica replica = victim.replica();
+            if (missingCount < 0 && missingBytes + replica.getMemoryBytes() <= 0) {
+                missingCount++;
+                missingBytes += replica.getMemoryBytes();
+            } else {
+                selected.add(replica);
+                cost += victim.cost();
+                pressure += replica.isStandby() || replica.getModel() == request.model()
+                        ? 0
+                        : computePressureAfterEviction(replica.getModel());
+            }
+        }
+        ModelState model = request.model();
+        boolean justified = request.isPinned()
+                || pressure == 0
+                || model.computePressure(model.getSlots().getBusySlots(), suppliedSlots)
+                        > RESIDENCY.hysteresis() * pressure;
+        return justified ? new Selection(selected, cost) : null;
+    }
+
+    /** It uses the recent peak, so that a short lull costs no replica. */
+    private double computePressureAfterEviction(ModelState model) {
+        SlotEstimate slots = model.getSlots();
+        return model.computePressure(
+                slots.getPeakBusySlots(), slots.getMeanReplicaSlots() * (countReplicas(model) - 1));
+    }
+
+    private boolean isEvictable(Replica replica) {
+        ModelState model = replica.getModel();
+        if (replica.isProtected()) {
+            return false;
+        }
+        if (model == request.model()) {
+            // An unpinned replica gives way to a successor, unless a busy model would be left without any.
+            return !request.isStandby()
+                    && replica.isOutdated()
+                    && !replica.getVersion().equals(request.version())
+                    && (model.getSlots().getBusySlots() == 0 || countReplicas(model) > 1);
+        }
+        if (request.isStandby()) {
+            return replica.isStandby()
+                    && (countReplicas(model) > 1
+                            || !model.getDemand().wasRequestedWithin(RESIDENCY.recentUseNanos(), nowNanos))
+                    && ReplicaTargets.getStandbyRank(model, countStandby(model))
+                            < ReplicaTargets.getStandbyRank(request.model(), countStandby(request.model()) + 1);
+        }
+        return replica.isStandby()
+                || request.isPinned()
+                || (replica.isReady()
+                        && !replica.isCanary()
+                        && nowNanos - replica.getReadyNanos()
+                                >= Math.max(RESIDENCY.minResidencyNanos(), 2 * model.getLoadNanos()));
+    }
+
+    /** The cost rises with the time to load the replica again, and with the requests that would miss it. */
+    private double computeCost(Replica replica) {
+        ModelState model = replica.getModel();
+        int count = countReplicas(model);
+        double cost = COSTS.occupancy()
+                * replica.getMemoryBytes()
+                / replica.getWorker().getSpec().getMemoryBytes();
+        if (!replica.isStandby()) {
+            double slots = model.getSlots().getMeanReplicaSlots();
+            double missedSlots = Math.clamp(model.getSlots().getRequiredSlots() - slots * (count - 1), 0, slots);
+            return cost + COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
+        }
+        double requestCount = model.getDemand().countRecentRequests(nowNanos);
+        // A critical standby replica is there to replace part of the reserve.
+        double popularity = model.isCritical() ? 0.5 : count > 1 ? 0 : requestCount / (4 + requestCount);
+        return cost + 1.0 / count + COSTS.popularVictim() * popularity;
+    }
+}

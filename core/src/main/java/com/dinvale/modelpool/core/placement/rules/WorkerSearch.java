@@ -1,0 +1,235 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.core.placement.state.Action;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Ranks the workers for one request, and collects the actions that place its replicas on the cheapest ones. */
+final class WorkerSearch {
+    private static final class Zone {
+        private final PriorityQueue<CandidateScorer.Candidate> candidates =
+                new PriorityQueue<>(Comparator.comparingDouble(CandidateScorer.Candidate::cost));
+        private int pinnedCount;
+
+        double getCost() {
+            return candidates.isEmpty()
+                    ? Double.POSITIVE_INFINITY
+                    : candidates.element().cost() + pinnedCount * COSTS.zone();
+        }
+    }
+
+    private final ClusterState state;
+    private final ReplicaRequest request;
+    private final ModelState model;
+    private final VictimSelector victims;
+    private final CandidateScorer scorer;
+    private final LoadBudget budget;
+    private final Map<String, Zone> zones = new LinkedHashMap<>();
+    private final List<Action> actions = new ArrayList<>();
+    private int remainingLoadCount;
+    private int remainingRoundCount;
+    private double suppliedSlots;
+    private double lastReservedSlots;
+    private boolean deferred;
+    private boolean failing;
+
+    /** At most {@code loadLimit} of the replicas are loads; the others exist, and are raised to the requested class. */
+    WorkerSearch(ClusterState state, ReplicaRequest request, int loadLimit) {
+        this.state = state;
+        this.request = request;
+        model = request.model();
+        victims = new VictimSelector(state, request);
+        scorer = new CandidateScorer(state, request, victims);
+        budget = new LoadBudget(state, LoadBudget.Rank.of(model, request.replicaClass()));
+        suppliedSlots = model.getSlots().getSuppliedSlots();
+        remainingLoadCount = loadLimit;
+        remainingRoundCount = state.getRemainingLoadCount();
+        long nowNanos = state.getNanos();
+        boolean loading = false;
+        for (Replica replica : state.getReplicas(model)) {
+            loading |= !replica.isReady() && replica.getVersion().equals(request.version());
+            if (!replica.isPinned()) {
+                addCandidate(scorer.evaluateWorker(state.getOccupancy(replica.getWorker()), false, suppliedSlots));
+            } else if (request.isPinned() && !state.isLeaving(replica) && !replica.isOutdated()) {
+                getZone(replica.getWorker()).pinnedCount++;
+            }
+        }
+        if (loadLimit > 0 && model.isFailing(request.version(), nowNanos)) {
+            failing = true;
+            remainingLoadCount = loading || model.isBackingOff(request.version(), nowNanos) ? 0 : 1;
+        }
+        if (remainingLoadCount > 0 && (remainingRoundCount <= 0 || budget.isExhausted())) {
+            deferred = true;
+        } else if (remainingLoadCount > 0) {
+            sampleWorkers();
+        }
+    }
+
+    /** Takes the workers with the artifact on disk first, and then the others from an offset that moves each round. */
+    private void sampleWorkers() {
+        Set<WorkerState> holders =
+                state.getArtifacts().getHolders(request.version().getDigest());
+        int count = 0;
+        for (Iterator<WorkerState> iterator = holders.iterator(); count < LOADS.sampleSize() && iterator.hasNext(); ) {
+            count += addLoadCandidate(state.getOccupancy(iterator.next()));
+        }
+        List<Occupancy> all = state.getOccupancies();
+        long offset = model.getName().hashCode() + (long) state.getRoundCount() * LOADS.sampleSize();
+        for (int index = 0; count < 2 * LOADS.sampleSize() && index < all.size(); index++) {
+            Occupancy occupancy = all.get(Math.floorMod(offset + index, all.size()));
+            count += holders.contains(occupancy.getWorker()) ? 0 : addLoadCandidate(occupancy);
+        }
+    }
+
+    private int addLoadCandidate(Occupancy occupancy) {
+        CandidateScorer.Candidate candidate = scorer.evaluateWorker(occupancy, true, suppliedSlots);
+        if (candidate == null || candidate.existing() != null) {
+            return 0;
+        }
+        if (occupancy.getWorker().isBackingOff(model.getName(), state.getNanos())) {
+            failing = true;
+            return 0;
+        }
+        addCandidate(candidate);
+        return 1;
+    }
+
+    private Zone getZone(WorkerState worker) {
+        return zones.computeIfAbsent(request.isPinned() ? worker.getSpec().getZone() : "", _ -> new Zone());
+    }
+
+    private void addCandidate(CandidateScorer.@Nullable Candidate candidate) {
+        if (candidate != null) {
+            getZone(candidate.occupancy().getWorker()).candidates.add(candidate);
+        }
+    }
+
+    /** Returns the slots that the model can get with the replicas placed so far. */
+    double getSuppliedSlots() {
+        return suppliedSlots;
+    }
+
+    /** Returns the reserve of the replica that was placed last. */
+    double getLastReservedSlots() {
+        return lastReservedSlots;
+    }
+
+    /**
+     * Places one replica, with up to {@code reservedSlots} if it is pinned, or returns false. A load on a machine
+     * without budget counts as placed, and is planned again in the next round, so that no worse worker takes it.
+     */
+    boolean placeReplica(double reservedSlots) {
+        while (true) {
+            Zone zone = zones.values().stream()
+                    .min(Comparator.comparingDouble(Zone::getCost))
+                    .orElse(null);
+            CandidateScorer.Candidate ranked = zone == null ? null : zone.candidates.poll();
+            if (zone == null || ranked == null) {
+                return false;
+            }
+            // Earlier evictions may have made this worker's victims more valuable.
+            CandidateScorer.Candidate current =
+                    scorer.evaluateWorker(ranked.occupancy(), remainingLoadCount > 0, suppliedSlots);
+            if (current != null && current.cost() > ranked.cost() + 1) {
+                zone.candidates.add(current);
+            } else if (current != null) {
+                if (current.existing() == null && (remainingRoundCount <= 0 || budget.isExhausted())) {
+                    deferred = true;
+                    return false;
+                }
+                zone.pinnedCount += request.isPinned() ? 1 : 0;
+                applyCandidate(current, request.isPinned() && !current.inheritsReserve() ? reservedSlots : 0);
+                return true;
+            }
+        }
+    }
+
+    private void applyCandidate(CandidateScorer.Candidate candidate, double requestedSlots) {
+        Occupancy occupancy = candidate.occupancy();
+        boolean reducesShares =
+                model.isCritical() && requestedSlots > 0 && occupancy.limitReserve(model, requestedSlots) == 0;
+        lastReservedSlots = reducesShares ? 1 : occupancy.limitReserve(model, requestedSlots);
+        suppliedSlots += occupancy.estimateSharedSlots(model);
+        Replica existing = candidate.existing();
+        remainingLoadCount -= existing == null ? 1 : 0;
+        if (existing == null && !budget.allowsLoad(occupancy)) {
+            deferred = true;
+            return;
+        }
+        for (Replica victim : candidate.victims()) {
+            victims.recordEviction(victim);
+            Eviction.Cause cause = victim.getModel() == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
+            actions.add(new Action.Evict(victim, cause, "for a replica of " + model.getName()));
+        }
+        if (reducesShares) {
+            freeOneSlot(occupancy);
+        }
+        if (existing != null) {
+            actions.add(new Action.Assign(existing, request.replicaClass(), lastReservedSlots));
+        } else {
+            remainingRoundCount--;
+            budget.chargeLoad(occupancy.getWorker());
+            actions.add(new Action.Load(
+                    occupancy.getWorker(),
+                    model,
+                    request.version(),
+                    request.replicaClass(),
+                    lastReservedSlots,
+                    request.purpose()));
+        }
+    }
+
+    /** Reduces the guaranteed shares on the worker until one slot is unreserved. Their models reserve elsewhere. */
+    private void freeOneSlot(Occupancy occupancy) {
+        double sharedSlots = occupancy.getSharedSlots();
+        double factor = (sharedSlots - 1) / (sharedSlots - occupancy.getUnreservedSlots());
+        for (Replica replica : occupancy.getReplicas()) {
+            if (replica.getReservedShare() > 0) {
+                double share = replica.getModel().isCritical() ? 0 : replica.getReservedShare() * factor;
+                actions.add(new Action.Assign(replica, replica.getReplicaClass(), share));
+            }
+        }
+    }
+
+    boolean isFailing() {
+        return failing;
+    }
+
+    List<Action> getActions() {
+        return actions;
+    }
+
+    /** Returns the actions, followed by the outcome. {@code satisfied} says that no further replica is needed. */
+    List<Action> finishSearch(boolean satisfied) {
+        Obstacle obstacle = deferred
+                ? Obstacle.DEFERRED
+                : satisfied ? Obstacle.NONE : failing ? Obstacle.FAILING : Obstacle.NO_CAPACITY;
+        actions.add(new Action.SetObstacle(model, request.purpose(), obstacle));
+        return actions;
+    }
+
+    /** Returns the outcome of a purpose that needs no search. */
+    static List<Action> clearObstacle(ModelState model, Purpose purpose) {
+        return model.getObstacle(purpose) == Obstacle.NONE
+                ? List.of()
+                : List.of(new Action.SetObstacle(model, purpose, Obstacle.NONE));
+    }
+}

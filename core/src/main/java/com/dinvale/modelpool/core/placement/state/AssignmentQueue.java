@@ -1,0 +1,106 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Eviction;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns each worker's planned changes into one assignment. Most leave with the round that planned them. Changes of a
+ * guaranteed share or between elastic and standby are spread over rounds: an assignment takes a worker some
+ * milliseconds, and if all are busy together, no hedge finds a free one.
+ */
+final class AssignmentQueue {
+    /** Deferred changes for every worker leave within this many rounds. */
+    private static final int DEFERRAL_ROUND_COUNT = 64;
+
+    private record Changes(Set<Replica> replicas, Assignment.Builder assignment) {}
+
+    private final long term;
+    private final BiConsumer<String, Assignment> output;
+    private final SequencedMap<WorkerState, Changes> changesByWorker = new LinkedHashMap<>();
+    private final SequencedSet<WorkerState> urgentWorkers = new LinkedHashSet<>();
+    private long lastSequence;
+
+    AssignmentQueue(long term, BiConsumer<String, Assignment> output) {
+        this.term = term;
+        this.output = output;
+    }
+
+    boolean isEmpty() {
+        return changesByWorker.isEmpty();
+    }
+
+    private Changes getChanges(WorkerState worker, boolean urgent) {
+        if (urgent) {
+            urgentWorkers.add(worker);
+        }
+        return changesByWorker.computeIfAbsent(
+                worker, _ -> new Changes(new LinkedHashSet<>(), Assignment.newBuilder()));
+    }
+
+    void addReplica(Replica replica) {
+        boolean urgent = !replica.isReady()
+                || replica.isPinned() != replica.isPinnedOnWorker()
+                || (replica.isPinned() && replica.getModel().isCritical());
+        Changes changes = getChanges(replica.getWorker(), urgent);
+        changes.replicas().add(replica);
+        if (replica.isPinned()) {
+            changesByWorker.putFirst(replica.getWorker(), changes);
+        }
+    }
+
+    void addEviction(WorkerState worker, String model, String digest, Eviction.Cause cause) {
+        Changes changes = getChanges(worker, true);
+        changes.replicas()
+                .removeIf(replica -> replica.getModel().getName().equals(model)
+                        && replica.getDigest().equals(digest));
+        changes.assignment()
+                .addEvictionsBuilder()
+                .setModel(model)
+                .setDigest(digest)
+                .setCause(cause);
+    }
+
+    void addPrefetch(WorkerState worker, ApprovedArtifact artifact) {
+        getChanges(worker, true).assignment().addPrefetches(artifact);
+    }
+
+    void flushUrgent() {
+        while (!urgentWorkers.isEmpty()) {
+            flushWorker(urgentWorkers.getFirst());
+        }
+    }
+
+    void flushRound(int workerCount) {
+        flushUrgent();
+        for (int count = workerCount / DEFERRAL_ROUND_COUNT + 1; count > 0 && !isEmpty(); count--) {
+            flushWorker(changesByWorker.sequencedKeySet().getFirst());
+        }
+    }
+
+    void flushWorker(WorkerState worker) {
+        Changes changes = takeChanges(worker);
+        if (changes != null) {
+            worker.recordAssignment(++lastSequence);
+            Assignment.Builder assignment = changes.assignment().setTerm(term).setSequence(lastSequence);
+            changes.replicas().forEach(replica -> assignment.addReplicas(replica.takeDesired()));
+            output.accept(worker.getId(), assignment.build());
+        }
+    }
+
+    void discardChanges(WorkerState worker) {
+        takeChanges(worker);
+    }
+
+    private @Nullable Changes takeChanges(WorkerState worker) {
+        urgentWorkers.remove(worker);
+        return changesByWorker.remove(worker);
+    }
+}

@@ -1,0 +1,296 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The workers, models and replicas. Only this package changes them; the planning rules read them. */
+public final class ClusterState {
+    private final Scheduler scheduler;
+    private final ArtifactState artifacts = new ArtifactState();
+    private final Map<String, Occupancy> occupanciesById = new HashMap<>();
+    private final List<Occupancy> occupancies = new ArrayList<>();
+    private final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
+    private final Map<String, ModelState> canariesByName = new LinkedHashMap<>();
+    private final Map<ModelState, List<Replica>> replicasByModel = new HashMap<>();
+    private final SequencedSet<Replica> startingReplicas = new LinkedHashSet<>();
+    private PolicySnapshot policy = PolicySnapshot.NONE;
+    private List<ModelState> models = List.of();
+    private @Nullable ModelState largestModel;
+    private long changedNanos;
+    private long meanStartNanos;
+    private int roundCount;
+    private long roundStartNanos;
+    private int remainingLoadCount;
+    private int machineCount;
+    private int totalBudget;
+    private double meanSharedSlots;
+
+    public ClusterState(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        changedNanos = scheduler.getNanos();
+    }
+
+    public long getNanos() {
+        return scheduler.getNanos();
+    }
+
+    public PolicySnapshot getPolicy() {
+        return policy;
+    }
+
+    public ArtifactState getArtifacts() {
+        return artifacts;
+    }
+
+    public List<Occupancy> getOccupancies() {
+        return Collections.unmodifiableList(occupancies);
+    }
+
+    public @Nullable Occupancy findOccupancy(String workerId) {
+        return occupanciesById.get(workerId);
+    }
+
+    public Occupancy getOccupancy(WorkerState worker) {
+        return Objects.requireNonNull(occupanciesById.get(worker.getId()));
+    }
+
+    /** Returns the models in the order of their reserves: critical ones, then the largest. Held canaries come last. */
+    public List<ModelState> getModels() {
+        return models;
+    }
+
+    public @Nullable ModelState findModel(String name) {
+        return modelsByName.get(name);
+    }
+
+    public @Nullable ModelState findHeldCanary(String name) {
+        return canariesByName.get(name);
+    }
+
+    public @Nullable ModelState findLargestModel() {
+        return largestModel;
+    }
+
+    public List<Replica> getReplicas(ModelState model) {
+        return Collections.unmodifiableList(replicasByModel.getOrDefault(model, List.of()));
+    }
+
+    /** Returns a new, mutable list. */
+    public List<Replica> selectReplicas(ModelState model, Predicate<Replica> filter) {
+        List<Replica> selected = new ArrayList<>();
+        for (Replica replica : replicasByModel.getOrDefault(model, List.of())) {
+            if (filter.test(replica)) {
+                selected.add(replica);
+            }
+        }
+        return selected;
+    }
+
+    public int countReplicas(ModelState model, Predicate<Replica> filter) {
+        return selectReplicas(model, filter).size();
+    }
+
+    /** Returns whether the pinned replicas that pass {@code filter} are the model's whole reserve. */
+    public boolean isReserveSatisfied(ModelState model, Predicate<Replica> filter) {
+        List<Replica> pinned = selectReplicas(model, replica -> replica.isPinned() && filter.test(replica));
+        return model.isReserveSatisfied(pinned.size(), Replica.sumReservedSlots(pinned));
+    }
+
+    /** Returns the pinned replica of the same model, with another digest, on the same worker. */
+    public @Nullable Replica findPinnedSibling(Replica replica) {
+        return getOccupancy(replica.getWorker())
+                .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
+    }
+
+    /** Returns whether the replica must move: it retires, or its worker is being emptied or has no slot for it. */
+    public boolean isLeaving(Replica replica) {
+        return replica.isRetiring()
+                || replica.getWorker().isLeaving()
+                || (replica.getExclusiveSlots() == 0
+                        && getOccupancy(replica.getWorker()).getSharedSlots() <= 0
+                        && findPinnedSibling(replica) == null);
+    }
+
+    /** Estimates the slots, exclusive and shared, that {@code replica} can get. */
+    public double estimateSlots(Replica replica) {
+        double sharedSlots = getOccupancy(replica.getWorker()).estimateSharedSlots(replica.getModel());
+        return replica.getExclusiveSlots() + Math.max(replica.getReservedShare(), sharedSlots);
+    }
+
+    /**
+     * Returns for how long a silent worker's replicas are waited for before others are loaded. A critical model waits
+     * as long as its load time allows, and so does a model that has no other replica.
+     */
+    public long getSilenceLimitNanos(ModelState model) {
+        if (!model.isCritical()
+                && getReplicas(model).stream()
+                        .anyMatch(replica -> replica.getWorker().isResponsive())) {
+            return LIVENESS.lostNanos();
+        }
+        return Math.clamp(
+                LIVENESS.criticalRecoveryNanos() - model.getLoadNanos(),
+                LIVENESS.minReplacementNanos(),
+                LIVENESS.lostNanos());
+    }
+
+    /** Returns the replicas whose process has not finished starting. */
+    public Set<Replica> getStartingReplicas() {
+        return Collections.unmodifiableSet(startingReplicas);
+    }
+
+    /** Returns how long the pool takes to work off {@code count} starts that wait for the budget. */
+    public long estimateStartWaitNanos(int count) {
+        long oldestNanos = startingReplicas.isEmpty()
+                ? 0
+                : getNanos() - startingReplicas.getFirst().getCreatedNanos();
+        return count
+                * Math.max(meanStartNanos, oldestNanos < LOADS.startTimeoutNanos() ? oldestNanos : 0)
+                / Math.max(1, totalBudget);
+    }
+
+    /** Returns when a replica was last added, removed or became ready, or a worker or the policy changed. */
+    public long getChangedNanos() {
+        return changedNanos;
+    }
+
+    public int getRoundCount() {
+        return roundCount;
+    }
+
+    public long getRoundStartNanos() {
+        return roundStartNanos;
+    }
+
+    /** Returns how many more loads this round may plan; 0 once its time is spent. */
+    public int getRemainingLoadCount() {
+        return remainingLoadCount;
+    }
+
+    /** Returns the number of machines with a schedulable worker, as of the start of the round. */
+    public int getMachineCount() {
+        return machineCount;
+    }
+
+    /** Returns the shared slots of a schedulable worker, on average, and at least 1. */
+    public double getMeanSharedSlots() {
+        return meanSharedSlots;
+    }
+
+    void startRound() {
+        roundCount++;
+        roundStartNanos = getNanos();
+        remainingLoadCount = LOADS.loadsPerRound();
+        Set<String> machineIds = new HashSet<>();
+        int workerCount = 0;
+        double sharedSlots = 0;
+        totalBudget = 0;
+        for (Occupancy occupancy : occupancies) {
+            WorkerState worker = occupancy.getWorker();
+            if (worker.isSchedulable()) {
+                workerCount++;
+                sharedSlots += occupancy.getSharedSlots();
+                totalBudget += machineIds.add(worker.getMachineId()) ? worker.getMachineBudget() : 0;
+            }
+        }
+        machineCount = machineIds.size();
+        meanSharedSlots = Math.max(1, sharedSlots / Math.max(1, workerCount));
+    }
+
+    void chargeRound(int loadCount) {
+        remainingLoadCount = getNanos() - roundStartNanos >= LOADS.roundNanos() ? 0 : remainingLoadCount - loadCount;
+    }
+
+    void addWorker(WorkerState worker) {
+        Occupancy occupancy = new Occupancy(worker);
+        occupanciesById.put(worker.getId(), occupancy);
+        occupancies.add(occupancy);
+    }
+
+    void removeWorker(WorkerState worker) {
+        occupancies.remove(occupanciesById.remove(worker.getId()));
+        artifacts.removeWorker(worker);
+    }
+
+    void putModel(ModelState model) {
+        (model.isHeldCanary() ? canariesByName : modelsByName).put(model.getName(), model);
+    }
+
+    void removeModel(ModelState model) {
+        (model.isHeldCanary() ? canariesByName : modelsByName).remove(model.getName());
+        replicasByModel.remove(model);
+    }
+
+    /** Follows the calls that put and remove the models of {@code next}. */
+    void setPolicy(PolicySnapshot next) {
+        policy = next;
+        changedNanos = getNanos();
+        Comparator<ModelState> largestFirst = Comparator.comparingLong(model -> -model.getMemoryBytes());
+        models = Stream.concat(
+                        modelsByName.values().stream()
+                                .sorted(Comparator.comparing((ModelState model) -> !model.isCritical())
+                                        .thenComparing(largestFirst)),
+                        canariesByName.values().stream())
+                .toList();
+        largestModel = modelsByName.values().stream().min(largestFirst).orElse(null);
+    }
+
+    /** Returns the held canary of the model if {@code digest} is its own, and otherwise the model. */
+    @Nullable
+    ModelState findOwner(String name, String digest) {
+        ModelState canary = canariesByName.get(name);
+        return canary != null && canary.getPolicy().getActiveDigest().equals(digest) ? canary : modelsByName.get(name);
+    }
+
+    void attachReplica(Replica replica) {
+        getOccupancy(replica.getWorker()).addReplica(replica);
+        replicasByModel
+                .computeIfAbsent(replica.getModel(), _ -> new ArrayList<>())
+                .add(replica);
+        markChanged(replica.getWorker());
+    }
+
+    void detachReplica(Replica replica) {
+        markChanged(replica.getWorker());
+        getOccupancy(replica.getWorker()).removeReplica(replica);
+        Objects.requireNonNull(replicasByModel.get(replica.getModel())).remove(replica);
+        startingReplicas.remove(replica);
+    }
+
+    void setStarting(Replica replica, boolean starting) {
+        if (starting) {
+            startingReplicas.add(replica);
+        } else if (startingReplicas.remove(replica)) {
+            long nanos = Math.min(getNanos() - replica.getCreatedNanos(), LOADS.startTimeoutNanos());
+            meanStartNanos += (nanos - meanStartNanos) / Math.max(2, totalBudget);
+        }
+    }
+
+    /** Has every model on {@code worker} planned again, and makes the pool unsettled. */
+    void markChanged(WorkerState worker) {
+        changedNanos = getNanos();
+        markModelsChanged(worker);
+    }
+
+    void markModelsChanged(WorkerState worker) {
+        long nowNanos = getNanos();
+        getOccupancy(worker).getReplicas().forEach(replica -> replica.getModel().markChanged(nowNanos));
+    }
+}

@@ -1,0 +1,272 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One model's policy and what has been measured about it. A held canary is planned as a second model of the same name,
+ * without a reserve, so that it can never stand in for the reserve's replicas.
+ */
+public final class ModelState {
+    private record Outcome(Obstacle obstacle, long sinceNanos, long searchNanos, long retryNanos) {}
+
+    private final boolean heldCanary;
+    private final DemandEstimator demand;
+    private final VersionHistory history;
+    private final SlotEstimate slots;
+    private final Map<ReplicaVersion, Backoff> backoffs = new HashMap<>();
+    private final Map<Purpose, Outcome> outcomes = new EnumMap<>(Purpose.class);
+    private ModelPolicy policy;
+    private Rollout rollout;
+    private long loadNanos;
+    private long changedNanos;
+    private @Nullable PlacementEvent lastFailure;
+
+    /** {@code parent} is the model whose held canary this is, if it is one. */
+    ModelState(ModelPolicy policy, @Nullable ModelState parent, long nowNanos) {
+        this.policy = policy;
+        heldCanary = parent != null;
+        demand = parent == null ? new DemandEstimator() : parent.demand;
+        history = parent == null ? new VersionHistory() : parent.history;
+        slots = new SlotEstimate(nowNanos);
+        changedNanos = nowNanos;
+        rollout = startRollout();
+    }
+
+    public String getName() {
+        return policy.getName();
+    }
+
+    public ModelPolicy getPolicy() {
+        return policy;
+    }
+
+    public DemandEstimator getDemand() {
+        return demand;
+    }
+
+    public SlotEstimate getSlots() {
+        return slots;
+    }
+
+    public Rollout getRollout() {
+        return rollout;
+    }
+
+    /** Returns the outcomes since the last rollout or held canary began. */
+    public DigestStatistics getStatistics(String digest) {
+        return history.getStatistics(digest);
+    }
+
+    /** Returns the shortest load seen; 0 if unknown. */
+    public long getLoadNanos() {
+        return loadNanos;
+    }
+
+    /** Returns when the policy, a replica or one of their workers last changed. */
+    public long getChangedNanos() {
+        return changedNanos;
+    }
+
+    public @Nullable PlacementEvent findLastFailure() {
+        return lastFailure;
+    }
+
+    public boolean isHeldCanary() {
+        return heldCanary;
+    }
+
+    public boolean isCritical() {
+        return policy.getPriority() == Priority.CRITICAL;
+    }
+
+    /** Returns 2 for critical, 1 for standard and 0 for bulk. */
+    public int getPriorityRank() {
+        return isCritical() ? 2 : policy.getPriority() == Priority.BULK ? 0 : 1;
+    }
+
+    public boolean hasTarget() {
+        return !rollout.getTargetVersion().getDigest().isEmpty();
+    }
+
+    public long getMemoryBytes() {
+        return rollout.getTargetVersion().getMemoryBytes();
+    }
+
+    public @Nullable ApprovedArtifact findArtifact(String digest) {
+        return policy.getApprovedList().stream()
+                .filter(artifact -> artifact.getDigest().equals(digest))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Exclusive slots are whole ones. */
+    public double getReserveSlots() {
+        return isCritical() ? Math.ceil(policy.getReserveSlots() - SLOT_TOLERANCE) : policy.getReserveSlots();
+    }
+
+    /** Reserved slots need a pinned replica to be on. */
+    public int getReserveReplicas() {
+        return Math.max(policy.getReserveReplicas(), policy.getReserveSlots() > 0 ? 1 : 0);
+    }
+
+    /** Returns one pinned replica's part of the reserved slots, if all parts are equal. */
+    public double getEvenReserveSlots() {
+        return getReserveSlots() / Math.max(1, getReserveReplicas());
+    }
+
+    public boolean isReserveSatisfied(int replicaCount, double reservedSlots) {
+        return replicaCount >= getReserveReplicas() && reservedSlots >= getReserveSlots() - SLOT_TOLERANCE;
+    }
+
+    public int getMaxReplicas() {
+        return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
+    }
+
+    /** Returns how badly the model lacks slots: their utilization, weighted by its priority. */
+    public double computePressure(double busySlots, double suppliedSlots) {
+        return StrictMath.pow(RESIDENCY.priorityWeight(), getPriorityRank())
+                * busySlots
+                / Math.max(DEMAND.minSlots(), suppliedSlots);
+    }
+
+    /** Returns whether the loads of {@code version} keep failing, so that only one at a time may run. */
+    public boolean isFailing(ReplicaVersion version, long nowNanos) {
+        Backoff backoff = backoffs.get(version);
+        return backoff != null && backoff.isActive(nowNanos);
+    }
+
+    public boolean isFailingToLoad(long nowNanos) {
+        return isFailing(rollout.getTargetVersion(), nowNanos);
+    }
+
+    public boolean isBackingOff(ReplicaVersion version, long nowNanos) {
+        Backoff backoff = backoffs.get(version);
+        return backoff != null && backoff.isWaiting(nowNanos);
+    }
+
+    public Obstacle getObstacle(Purpose purpose) {
+        Outcome outcome = outcomes.get(purpose);
+        return outcome == null ? Obstacle.NONE : outcome.obstacle();
+    }
+
+    /** Returns for how long searches have been meeting the current obstacle. */
+    public long getObstacleAgeNanos(Purpose purpose, long nowNanos) {
+        Outcome outcome = outcomes.get(purpose);
+        return outcome == null ? 0 : nowNanos - outcome.sinceNanos();
+    }
+
+    /** Returns the time since a search could be repeated; negative until it can. */
+    public long getRetryAgeNanos(Purpose purpose, long nowNanos) {
+        Outcome outcome = outcomes.get(purpose);
+        return outcome == null ? 0 : nowNanos - outcome.retryNanos();
+    }
+
+    /** Returns whether a search has met an obstacle at or after {@code nanos}. */
+    public boolean wasSearchedSince(Purpose purpose, long nanos) {
+        Outcome outcome = outcomes.get(purpose);
+        return outcome != null && outcome.searchNanos() - nanos >= 0;
+    }
+
+    /** Returns whether the gateways have refused every request so far, because the last search for demand failed. */
+    public boolean isDemandRefused(long nowNanos) {
+        Outcome outcome = outcomes.get(Purpose.DEMAND);
+        return outcome != null
+                && (outcome.obstacle() == Obstacle.NO_CAPACITY || outcome.obstacle() == Obstacle.OVERLOADED)
+                && !heldCanary
+                && !demand.wasRequestedWithin(nowNanos - outcome.searchNanos(), nowNanos);
+    }
+
+    void setObstacle(Purpose purpose, Obstacle obstacle, long delayNanos, long nowNanos) {
+        long ageNanos = obstacle == getObstacle(purpose) ? getObstacleAgeNanos(purpose, nowNanos) : 0;
+        if (obstacle == Obstacle.NONE) {
+            outcomes.remove(purpose);
+        } else {
+            outcomes.put(purpose, new Outcome(obstacle, nowNanos - ageNanos, nowNanos, nowNanos + delayNanos));
+        }
+    }
+
+    /** Lets every search that failed be repeated in the next round. */
+    void retrySearches() {
+        outcomes.values().removeIf(outcome -> outcome.obstacle().isLasting());
+    }
+
+    void markChanged(long nowNanos) {
+        changedNanos = nowNanos;
+    }
+
+    void setPolicy(ModelPolicy next) {
+        policy = next;
+        Predicate<ReplicaVersion> approved = version -> findArtifact(version.getDigest()) != null;
+        history.retainVersions(approved);
+        backoffs.keySet().removeIf(approved.negate());
+        if (!createVersion(next.getActiveDigest()).equals(rollout.getVersion())) {
+            rollout = startRollout();
+        }
+    }
+
+    private Rollout startRollout() {
+        ReplicaVersion version = createVersion(policy.getActiveDigest());
+        backoffs.remove(version);
+        history.resetStatistics();
+        return new Rollout(version, history, heldCanary);
+    }
+
+    private ReplicaVersion createVersion(String digest) {
+        return digest.isEmpty()
+                ? Rollout.NO_VERSION
+                : ReplicaVersion.newBuilder()
+                        .setDigest(digest)
+                        .setRuntime(policy.getRuntime())
+                        .setMemoryBytes(policy.getMemoryBytes())
+                        .build();
+    }
+
+    void updateRollout(Rollout.Observation replicas, long nowNanos) {
+        rollout.updatePhase(
+                replicas,
+                policy.hasPreviousVersion() ? policy.getPreviousVersion() : createVersion(policy.getPreviousDigest()),
+                nowNanos);
+    }
+
+    void recordOutcomes(DigestOutcomes digestOutcomes, long nowNanos) {
+        history.recordOutcomes(digestOutcomes, heldCanary || rollout.isOnTrial(digestOutcomes.getDigest()), nowNanos);
+    }
+
+    /** {@code loaded} says that this leader has seen the load, and has not only discovered the replica. */
+    void recordReady(ReplicaVersion version, ReplicaStatus status, boolean loaded) {
+        history.recordSignature(version, status.getSignature());
+        rollout.recordReady(version);
+        slots.recordWarmUp(status.getServiceNanos());
+        if (status.getLoadNanos() > 0 && (loadNanos == 0 || status.getLoadNanos() < loadNanos)) {
+            loadNanos = status.getLoadNanos();
+        }
+        if (loaded) {
+            backoffs.remove(version);
+        }
+    }
+
+    void recordFailure(ReplicaVersion version, ReplicaFailure failure, PlacementEvent event) {
+        lastFailure = event;
+        rollout.recordFailure(version, failure);
+    }
+
+    void recordFailedLoad(ReplicaVersion version, long nowNanos) {
+        backoffs.computeIfAbsent(version, _ -> new Backoff()).recordFailure(LOADS.failureCount() - 1, nowNanos);
+    }
+}

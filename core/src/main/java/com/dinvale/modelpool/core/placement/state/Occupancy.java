@@ -1,0 +1,107 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's replicas, those of unacknowledged assignments included, and the slots and memory that they leave. */
+public final class Occupancy {
+    private final WorkerState worker;
+    private List<Replica> replicas = List.of();
+
+    Occupancy(WorkerState worker) {
+        this.worker = worker;
+    }
+
+    public WorkerState getWorker() {
+        return worker;
+    }
+
+    public List<Replica> getReplicas() {
+        return replicas;
+    }
+
+    void addReplica(Replica replica) {
+        replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();
+    }
+
+    void removeReplica(Replica replica) {
+        replicas = replicas.stream().filter(other -> other != replica).toList();
+    }
+
+    public @Nullable Replica findReplica(Predicate<Replica> filter) {
+        for (Replica replica : replicas) {
+            if (filter.test(replica)) {
+                return replica;
+            }
+        }
+        return null;
+    }
+
+    public boolean hasReplica(Predicate<Replica> filter) {
+        return findReplica(filter) != null;
+    }
+
+    /** A worker holds at most one replica of a model's digest. */
+    public @Nullable Replica findByDigest(String modelName, String digest) {
+        return findReplica(replica -> replica.getModel().getName().equals(modelName)
+                && replica.getDigest().equals(digest));
+    }
+
+    public int getSharedSlots() {
+        int slots = worker.getSpec().getSlotCount();
+        for (Replica replica : replicas) {
+            slots -= replica.getExclusiveSlots();
+        }
+        return slots;
+    }
+
+    public double getUnreservedSlots() {
+        return Math.max(0, worker.getSpec().getSlotCount() - Replica.sumReservedSlots(replicas));
+    }
+
+    /** Returns how much of {@code slots} a replica of {@code model} can reserve without reducing another reserve. */
+    public double limitReserve(ModelState model, double slots) {
+        double unreserved = getUnreservedSlots();
+        return Math.min(slots, model.isCritical() ? Math.floor(unreserved + SLOT_TOLERANCE / 1000) : unreserved);
+    }
+
+    /** Returns whether a replica of {@code model} fits beside the other replicas that pass {@code retained}. */
+    public boolean canFit(ModelState model, Predicate<Replica> retained) {
+        long freeBytes = worker.getSpec().getMemoryBytes();
+        int freeCount = worker.getSpec().getMaxModels();
+        for (Replica replica : replicas) {
+            if (replica.getModel() != model && retained.test(replica)) {
+                freeBytes -= replica.getMemoryBytes();
+                freeCount--;
+            }
+        }
+        return freeCount > 0 && freeBytes >= model.getMemoryBytes();
+    }
+
+    /**
+     * Estimates the shared slots that a replica of {@code model} gets here: what higher priorities and guaranteed shares
+     * leave, less the use by its own priority, but at least its fair part of that. It preempts lower priorities.
+     */
+    public double estimateSharedSlots(ModelState model) {
+        int sharedSlots = getSharedSlots();
+        double available = sharedSlots;
+        double equalSlots = 0;
+        int equalCount = 1;
+        for (Replica other : replicas) {
+            if (other.getModel() != model) {
+                double busySlots =
+                        Math.min(sharedSlots, other.getModel().getSlots().getSharedSlotsPerReplica());
+                int order = Integer.compare(other.getModel().getPriorityRank(), model.getPriorityRank());
+                double guaranteed = order > 0 ? busySlots : Math.min(busySlots, other.getReservedShare());
+                available -= guaranteed;
+                equalSlots += order == 0 ? busySlots - guaranteed : 0;
+                equalCount += order == 0 ? 1 : 0;
+            }
+        }
+        return Math.max(0, Math.max(available - equalSlots, available / equalCount));
+    }
+}

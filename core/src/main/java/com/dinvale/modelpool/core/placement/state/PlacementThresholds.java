@@ -1,0 +1,223 @@
+package com.dinvale.modelpool.core.placement.state;
+
+/** Every threshold of placement. journal/placement-structure.md has the gain of each heuristic that uses one. */
+public final class PlacementThresholds {
+    public static final long MILLISECOND = 1_000_000;
+    public static final long SECOND = 1000 * MILLISECOND;
+    /** Absorbs the rounding of sums of fractional slots. */
+    public static final double SLOT_TOLERANCE = 1e-6;
+
+    public static final Liveness LIVENESS = new Liveness(
+            /* heartbeatNanos= */ 250 * MILLISECOND,
+            /* suspectNanos= */ 600 * MILLISECOND,
+            /* minReplacementNanos= */ 1300 * MILLISECOND,
+            /* lostNanos= */ 2500 * MILLISECOND,
+            /* criticalRecoveryNanos= */ 4500 * MILLISECOND,
+            /* reconnectNanos= */ 100 * MILLISECOND,
+            /* discoveryNanos= */ 3500 * MILLISECOND,
+            /* joinGapNanos= */ 750 * MILLISECOND,
+            /* handoverNanos= */ 200 * MILLISECOND);
+    public static final Demand DEMAND = new Demand(
+            /* windowNanos= */ 50 * MILLISECOND,
+            /* surgeDeviations= */ 3,
+            /* meanSeconds= */ 2,
+            /* popularitySeconds= */ 60,
+            /* serviceRiseSeconds= */ 8,
+            /* defaultServiceNanos= */ 50 * MILLISECOND,
+            /* idleNanos= */ 5 * SECOND,
+            /* headroom= */ 1.15,
+            /* scaleMargin= */ 1.2,
+            /* shortfallRatio= */ 0.005,
+            /* maxCorrection= */ 4,
+            /* minSlots= */ 0.05);
+    public static final Loads LOADS = new Loads(
+            /* roundNanos= */ 25 * MILLISECOND,
+            /* loadsPerRound= */ 200,
+            /* sampleSize= */ 512,
+            /* retryNanos= */ 200 * MILLISECOND,
+            /* minBackoffNanos= */ 500 * MILLISECOND,
+            /* maxBackoffNanos= */ 16 * SECOND,
+            /* failureExpiryNanos= */ 60 * SECOND,
+            /* failureCount= */ 3,
+            /* startTimeoutNanos= */ 10 * SECOND,
+            /* prefetchRetryNanos= */ 300 * SECOND);
+    public static final Residency RESIDENCY = new Residency(
+            /* minResidencyNanos= */ 5 * SECOND,
+            /* hysteresis= */ 2,
+            /* priorityWeight= */ 4,
+            /* recentUseNanos= */ 300 * SECOND,
+            /* failoverShare= */ 0.25);
+    public static final Rollouts ROLLOUT = new Rollouts(
+            /* canaryShare= */ 0.05,
+            /* batchShare= */ 0.5,
+            /* unpinnedBatchShare= */ 0.2,
+            /* minSoakNanos= */ SECOND,
+            /* idleSoakNanos= */ 3 * SECOND,
+            /* maxSoakNanos= */ 15 * SECOND,
+            /* sufficientRequestCount= */ 20,
+            /* errorMargin= */ 0.1,
+            /* errorEvidence= */ 6.5);
+    public static final Costs COSTS = new Costs(
+            /* lastSharedSlot= */ 500,
+            /* missedSlot= */ 300,
+            /* missingReserve= */ 200,
+            /* load= */ 100,
+            /* zone= */ 60,
+            /* elasticVictim= */ 40,
+            /* fetch= */ 35,
+            /* strandedSlots= */ 25,
+            /* popularVictim= */ 20,
+            /* contention= */ 12,
+            /* occupancy= */ 4);
+
+    /**
+     * When workers count as suspect or lost.
+     *
+     * @param heartbeatNanos a worker's longest gap between messages, and a gateway's between lists of missing links
+     * @param suspectNanos silence after which a worker gets no new replicas, and standby ones take over
+     * @param minReplacementNanos least silence before a replacement is loaded: a pause of 1 s and a heartbeat
+     * @param lostNanos silence after which all its replicas are replaced: a pause of 2 s and a heartbeat
+     * @param criticalRecoveryNanos a critical reserve should be restored this long after a worker fell silent
+     * @param reconnectNanos a live worker whose link closed has dialled again by then
+     * @param discoveryNanos every live node has dialled a new leader or worker by then. With an election and a round,
+     *     it must stay below the 5 s in which an acknowledged change is applied
+     * @param joinGapNanos without a new worker for this long, no more are expected
+     * @param handoverNanos gateways have learned of a ready replica by then
+     */
+    public record Liveness(
+            long heartbeatNanos,
+            long suspectNanos,
+            long minReplacementNanos,
+            long lostNanos,
+            long criticalRecoveryNanos,
+            long reconnectNanos,
+            long discoveryNanos,
+            long joinGapNanos,
+            long handoverNanos) {}
+
+    /**
+     * How rates become required slots.
+     *
+     * @param windowNanos the period of a gateway's reports; a surge must last for two
+     * @param surgeDeviations standard deviations above the mean rate that Poisson noise does not reach
+     * @param meanSeconds time constant of the mean rates
+     * @param popularitySeconds time constant of the rates that rank idle replicas and of the baseline of errors
+     * @param serviceRiseSeconds time constant of a rising service time, so that a stall starts no loads
+     * @param defaultServiceNanos the service time of a model that has never been loaded
+     * @param idleNanos a model without a request for this long has no demand; also the period of scale-in
+     * @param headroom slots per busy slot, besides the square root of the busy slots
+     * @param scaleMargin scale-in keeps this multiple of the peak, and a shortfall raises the estimate by it
+     * @param shortfallRatio share of requests without a result that shows the estimate to be too low
+     * @param maxCorrection limit on the factor by which shortfalls raise the estimate
+     * @param minSlots a replica that gets fewer slots is not worth a load
+     */
+    public record Demand(
+            long windowNanos,
+            double surgeDeviations,
+            double meanSeconds,
+            double popularitySeconds,
+            double serviceRiseSeconds,
+            long defaultServiceNanos,
+            long idleNanos,
+            double headroom,
+            double scaleMargin,
+            double shortfallRatio,
+            double maxCorrection,
+            double minSlots) {}
+
+    /**
+     * How loads are searched for and retried.
+     *
+     * @param roundNanos the period of planning rounds, and the time after which a round starts no search
+     * @param loadsPerRound bounds the duration of a round
+     * @param sampleSize feasible workers among which a search chooses, so that its cost does not grow with the pool
+     * @param retryNanos least delay after a search that found no worker, and the period of background planning
+     * @param minBackoffNanos first delay after failed loads; it doubles
+     * @param maxBackoffNanos limit on that delay
+     * @param failureExpiryNanos failures are forgotten after this long without another
+     * @param failureCount fewer failures than this may be chance
+     * @param startTimeoutNanos a start or prefetch without a sign of progress no longer counts against the budget
+     * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
+     */
+    public record Loads(
+            long roundNanos,
+            int loadsPerRound,
+            int sampleSize,
+            long retryNanos,
+            long minBackoffNanos,
+            long maxBackoffNanos,
+            long failureExpiryNanos,
+            int failureCount,
+            long startTimeoutNanos,
+            long prefetchRetryNanos) {}
+
+    /**
+     * When a replica yields to another.
+     *
+     * @param minResidencyNanos an elastic replica yields to other demand only after this long, or two load times
+     * @param hysteresis it then yields only to this multiple of its own model's pressure
+     * @param priorityWeight pressure of a priority relative to the next lower one
+     * @param recentUseNanos a standby load keeps the only replica of a model that was requested within this time
+     * @param failoverShare share of a reserve that the pool is prepared to replace at once
+     */
+    public record Residency(
+            long minResidencyNanos,
+            double hysteresis,
+            double priorityWeight,
+            long recentUseNanos,
+            double failoverShare) {}
+
+    /**
+     * How a new version is proven and spread.
+     *
+     * @param canaryShare share of the reserve that loads an unproven version
+     * @param batchShare share of the reserve that loads a proven version at a time
+     * @param unpinnedBatchShare share of the replicas that retire at a time, apart from the reserve
+     * @param minSoakNanos time for which a version must serve, given {@code sufficientRequestCount} requests
+     * @param idleSoakNanos the same with a few requests, or for a model that gets none
+     * @param maxSoakNanos the same if the model's requests do not reach the version
+     * @param sufficientRequestCount see {@code minSoakNanos}
+     * @param errorMargin a version may have this much more of an error ratio than the earlier one
+     * @param errorEvidence the log-likelihood ratio that halts a rollout: three errors in three requests reach it
+     */
+    public record Rollouts(
+            double canaryShare,
+            double batchShare,
+            double unpinnedBatchShare,
+            long minSoakNanos,
+            long idleSoakNanos,
+            long maxSoakNanos,
+            int sufficientRequestCount,
+            double errorMargin,
+            double errorEvidence) {}
+
+    /**
+     * The costs by which workers are ranked. They have no unit; mainly their order matters.
+     *
+     * @param lastSharedSlot for making a worker's last shared slot exclusive
+     * @param missedSlot per slot that a victim's model would lack, times its priority's rank
+     * @param missingReserve for a worker that cannot give a pinned replica its slots
+     * @param load for waiting until a replica is ready, and again for having to load it
+     * @param zone per pinned replica of the model in the worker's zone
+     * @param elasticVictim for evicting an elastic replica
+     * @param fetch for a worker without the artifact on disk; less than {@code elasticVictim}
+     * @param strandedSlots for a worker that fits the largest model, since nothing else would use the others' slots
+     * @param popularVictim at most, for evicting the only replica of an idle model
+     * @param contention for a worker whose shared slots are all busy
+     * @param occupancy per other replica on the worker, and for a victim of the size of its memory
+     */
+    public record Costs(
+            double lastSharedSlot,
+            double missedSlot,
+            double missingReserve,
+            double load,
+            double zone,
+            double elasticVictim,
+            double fetch,
+            double strandedSlots,
+            double popularVictim,
+            double contention,
+            double occupancy) {}
+
+    private PlacementThresholds() {}
+}

@@ -1,0 +1,185 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+
+import com.dinvale.modelpool.api.proto.DesiredReplica;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import java.util.List;
+
+/** A replica that a worker has or has been assigned. It leaves the planner's state when it is evicted. */
+public final class Replica {
+    private final WorkerState worker;
+    private final ReplicaVersion version;
+    private final long createdNanos;
+    private ModelState model;
+    private ReplicaState state = ReplicaState.FETCHING;
+    private ReplicaClass replicaClass = ReplicaClass.STANDBY;
+    /** The worker was last sent, or last reported, the class {@code PINNED}. */
+    private boolean pinnedOnWorker;
+
+    private double reservedSlots;
+    private boolean exclusive;
+    private long readyNanos;
+    private boolean retiring;
+    private long retiringSinceNanos;
+
+    Replica(WorkerState worker, ModelState model, ReplicaVersion version, long nowNanos) {
+        this.worker = worker;
+        this.model = model;
+        this.version = version;
+        createdNanos = nowNanos;
+    }
+
+    public static double sumReservedSlots(List<Replica> replicas) {
+        double slots = 0;
+        for (Replica replica : replicas) {
+            slots += replica.reservedSlots;
+        }
+        return slots;
+    }
+
+    public WorkerState getWorker() {
+        return worker;
+    }
+
+    public ModelState getModel() {
+        return model;
+    }
+
+    public ReplicaVersion getVersion() {
+        return version;
+    }
+
+    public String getDigest() {
+        return version.getDigest();
+    }
+
+    public long getMemoryBytes() {
+        return version.getMemoryBytes();
+    }
+
+    public ReplicaState getState() {
+        return state;
+    }
+
+    public ReplicaClass getReplicaClass() {
+        return replicaClass;
+    }
+
+    public long getCreatedNanos() {
+        return createdNanos;
+    }
+
+    public long getReadyNanos() {
+        return readyNanos;
+    }
+
+    public long getRetiringSinceNanos() {
+        return retiringSinceNanos;
+    }
+
+    /** Returns the exclusive slots of a critical model, or the guaranteed share of another. */
+    public double getReservedSlots() {
+        return reservedSlots;
+    }
+
+    public int getExclusiveSlots() {
+        return exclusive ? (int) reservedSlots : 0;
+    }
+
+    public double getReservedShare() {
+        return exclusive ? 0 : reservedSlots;
+    }
+
+    public boolean isPinned() {
+        return replicaClass == ReplicaClass.PINNED;
+    }
+
+    /** Returns whether the worker would refuse to give the replica's memory to another model. */
+    public boolean isProtected() {
+        return isPinned() || pinnedOnWorker;
+    }
+
+    public boolean isStandby() {
+        return replicaClass == ReplicaClass.STANDBY;
+    }
+
+    public boolean isReady() {
+        return state == ReplicaState.READY;
+    }
+
+    public boolean isServing() {
+        return isReady() && worker.isResponsive();
+    }
+
+    /** Returns whether the replica serves only until a successor is ready. */
+    public boolean isRetiring() {
+        return retiring;
+    }
+
+    /** Returns whether the replica has a version that is being replaced. */
+    public boolean isOutdated() {
+        return !version.equals(model.getRollout().getTargetVersion());
+    }
+
+    /** Returns whether the replica has a version on trial beside the one that serves. */
+    public boolean isCanary() {
+        return (model.isHeldCanary() || model.getRollout().getPhase() == Rollout.Phase.CANARY) && !isOutdated();
+    }
+
+    /** Returns whether this replica can stand in for another: the gateways know it, and its version is proven. */
+    public boolean isEstablished(long nowNanos) {
+        return isServing()
+                && !worker.isLinkMissing()
+                && (model.isHeldCanary() || !isCanary())
+                && nowNanos - readyNanos >= LIVENESS.handoverNanos();
+    }
+
+    void setModel(ModelState next) {
+        model = next;
+    }
+
+    void setReserve(ReplicaClass nextClass, double slots, boolean nextExclusive) {
+        replicaClass = nextClass;
+        reservedSlots = slots;
+        exclusive = nextExclusive;
+    }
+
+    void setRetiring(boolean next, long nowNanos) {
+        retiringSinceNanos = retiring ? retiringSinceNanos : nowNanos;
+        retiring = next;
+    }
+
+    boolean isPinnedOnWorker() {
+        return pinnedOnWorker;
+    }
+
+    /** Returns whether anything that planning depends on has changed. */
+    boolean applyStatus(ReplicaStatus status, long nowNanos) {
+        double slots = status.getExclusiveSlots() + status.getReservedShare();
+        boolean changed =
+                replicaClass != status.getReplicaClass() || reservedSlots != slots || state != status.getState();
+        setReserve(status.getReplicaClass(), slots, status.getExclusiveSlots() > 0);
+        pinnedOnWorker = isPinned();
+        readyNanos = isReady() ? readyNanos : nowNanos;
+        state = status.getState();
+        return changed;
+    }
+
+    /** Returns the replica as an assignment names it, and takes that as sent. */
+    DesiredReplica takeDesired() {
+        pinnedOnWorker = isPinned();
+        return DesiredReplica.newBuilder()
+                .setModel(model.getName())
+                .setDigest(version.getDigest())
+                .setRuntime(version.getRuntime())
+                .setMemoryBytes(version.getMemoryBytes())
+                .setReplicaClass(replicaClass)
+                .setExclusiveSlots(getExclusiveSlots())
+                .setReservedShare(getReservedShare())
+                .build();
+    }
+}

@@ -1,0 +1,137 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
+
+import com.dinvale.modelpool.api.proto.ModelDemand;
+
+/** The slots that one model's demand needs, and those that its replicas can get. */
+public final class SlotEstimate {
+    private long serviceNanos;
+    private long serviceSampleNanos;
+    private double busySlots;
+    private double sharedSlotsPerReplica;
+    private double suppliedSlots;
+    private double meanReplicaSlots;
+    /** The peak of {@link #busySlots} in the current period of {@code DEMAND.idleNanos()}, and in the previous one. */
+    private double peakSlots;
+
+    private double previousPeakSlots;
+    private long periodStartNanos;
+    /** Raises the required slots where requests get no result although the supply meets the estimate. */
+    private double correction = 1;
+
+    private long correctionNanos;
+    private long offeredCount;
+    private long shortfallCount;
+    private boolean shortfallSeen;
+
+    SlotEstimate(long nowNanos) {
+        serviceSampleNanos = nowNanos;
+        periodStartNanos = nowNanos;
+        correctionNanos = nowNanos;
+    }
+
+    /** Square-root staffing: the headroom that keeps queueing rare shrinks, relative to the load, as the load grows. */
+    public static double addHeadroom(double busySlots) {
+        return DEMAND.headroom() * busySlots + Math.sqrt(busySlots);
+    }
+
+    /** Returns the mean service time; 0 if unknown. */
+    public long getServiceNanos() {
+        return serviceNanos;
+    }
+
+    /** Returns the slots that the admitted demand keeps busy. */
+    public double getBusySlots() {
+        return busySlots;
+    }
+
+    /** Returns the peak of the busy slots over the last one to two periods of {@code DEMAND.idleNanos()}. */
+    public double getPeakBusySlots() {
+        return Math.max(peakSlots, previousPeakSlots);
+    }
+
+    public double getRequiredSlots() {
+        return correction * addHeadroom(busySlots);
+    }
+
+    public double getPeakRequiredSlots() {
+        return correction * addHeadroom(getPeakBusySlots());
+    }
+
+    /** Returns the shared slots that each replica keeps busy. */
+    double getSharedSlotsPerReplica() {
+        return sharedSlotsPerReplica;
+    }
+
+    /** Returns the slots that the pinned and elastic replicas can get. */
+    public double getSuppliedSlots() {
+        return suppliedSlots;
+    }
+
+    /** Returns the slots that a replica of any class can get, on average. */
+    public double getMeanReplicaSlots() {
+        return meanReplicaSlots;
+    }
+
+    public boolean isBelowTarget() {
+        return suppliedSlots < getRequiredSlots();
+    }
+
+    /** Follows a gateway's mean service time, slowly upward. */
+    void recordDemand(ModelDemand demand, long nowNanos) {
+        offeredCount += demand.getOfferedCount();
+        shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
+        if (demand.getServiceNanos() > 0) {
+            double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
+            long differenceNanos = Math.min(demand.getServiceNanos(), 2 * serviceNanos) - serviceNanos;
+            serviceNanos += serviceNanos == 0
+                    ? demand.getServiceNanos()
+                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? DEMAND.serviceRiseSeconds() : 1));
+            serviceSampleNanos = nowNanos;
+        }
+    }
+
+    /** A warm-up request is slower than later ones, so the shortest is the best estimate until gateways report. */
+    void recordWarmUp(long nanos) {
+        if (nanos > 0 && (serviceNanos == 0 || nanos * DEMAND.scaleMargin() < serviceNanos)) {
+            serviceNanos = nanos;
+        }
+    }
+
+    void updateDemand(double rate, double exclusiveSlots, int replicaCount, long nowNanos) {
+        busySlots = rate * (serviceNanos == 0 ? DEMAND.defaultServiceNanos() : serviceNanos) / SECOND;
+        sharedSlotsPerReplica = Math.max(0, busySlots - exclusiveSlots) / Math.max(1, replicaCount);
+        if (nowNanos - periodStartNanos >= DEMAND.idleNanos() || rate == 0) {
+            periodStartNanos = nowNanos;
+            previousPeakSlots = rate == 0 ? 0 : peakSlots;
+            peakSlots = 0;
+        }
+        peakSlots = Math.max(peakSlots, busySlots);
+    }
+
+    /** {@code steady} says that every replica has been serving for a second, so that no load explains a shortfall. */
+    void updateSupply(double slots, double meanSlots, boolean steady, long nowNanos) {
+        suppliedSlots = slots;
+        meanReplicaSlots = meanSlots;
+        boolean comparable = steady && !isBelowTarget();
+        if (comparable && nowNanos - correctionNanos < SECOND) {
+            return;
+        }
+        boolean shortfall = comparable
+                && busySlots > 0
+                && shortfallCount >= Math.max(LOADS.failureCount(), DEMAND.shortfallRatio() * offeredCount);
+        // The shortfall of one second comes from a fault or a stall as often as from too few replicas.
+        if (shortfall && shortfallSeen) {
+            correction = Math.min(DEMAND.maxCorrection(), DEMAND.scaleMargin() * slots / addHeadroom(busySlots));
+        } else if (comparable && !shortfall) {
+            correction = Math.max(1, 0.95 * correction);
+        }
+        shortfallSeen = shortfall;
+        correctionNanos = nowNanos;
+        shortfallCount = 0;
+        offeredCount = 0;
+    }
+}

@@ -1,0 +1,203 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the policy and the planner's actions to a {@link ClusterState}, and sends the assignments that result. */
+public final class StateWriter {
+    /** The pool's failed searches evaluate at most one worker per this time, so they never use up the rounds. */
+    private static final long RETRY_NANOS_PER_EVALUATION = 5000;
+
+    private final ClusterState state;
+    private final EventLog events;
+    private final AssignmentQueue assignments;
+    private int failedSearchCount;
+
+    /** {@code output} sends an assignment to the worker with that id. */
+    public StateWriter(ClusterState state, EventLog events, long term, BiConsumer<String, Assignment> output) {
+        this.state = state;
+        this.events = events;
+        assignments = new AssignmentQueue(term, output);
+    }
+
+    AssignmentQueue getAssignments() {
+        return assignments;
+    }
+
+    public boolean hasUnsentChanges() {
+        return !assignments.isEmpty();
+    }
+
+    public void startRound() {
+        state.startRound();
+        long nowNanos = state.getNanos();
+        failedSearchCount = 0;
+        for (ModelState model : state.getModels()) {
+            boolean waiting = model.getRetryAgeNanos(Purpose.RESERVE, nowNanos) < 0
+                    || model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) < 0;
+            failedSearchCount += waiting ? 1 : 0;
+        }
+    }
+
+    public void finishRound() {
+        assignments.flushRound(state.getOccupancies().size());
+    }
+
+    public void applyActions(List<? extends Action> actions) {
+        if (!actions.isEmpty()) {
+            actions.forEach(this::applyAction);
+            state.chargeRound(
+                    (int) actions.stream().filter(Action.Load.class::isInstance).count());
+        }
+    }
+
+    private void applyAction(Action action) {
+        long nowNanos = state.getNanos();
+        switch (action) {
+            case Action.Load load -> {
+                Replica replica = new Replica(load.worker(), load.model(), load.version(), nowNanos);
+                state.attachReplica(replica);
+                state.setStarting(replica, true);
+                assignReplica(replica, load.replicaClass(), load.reservedSlots());
+                events.addEvent(PlacementEvent.Kind.LOAD, replica, EventLog.formatKeyword(load.purpose()), "");
+            }
+            case Action.Assign(Replica replica, ReplicaClass replicaClass, double reservedSlots) -> {
+                boolean wasPinned = replica.isPinned();
+                assignReplica(replica, replicaClass, reservedSlots);
+                if (wasPinned != replica.isPinned()) {
+                    PlacementEvent.Kind kind = wasPinned ? PlacementEvent.Kind.UNPIN : PlacementEvent.Kind.PIN;
+                    events.addEvent(kind, replica, wasPinned ? "surplus" : "reserve", "");
+                }
+            }
+            case Action.Evict(Replica replica, Eviction.Cause cause, String message) ->
+                evictReplica(replica, cause, message);
+            case Action.Retire(Replica replica, boolean retiring) -> {
+                replica.setRetiring(retiring, nowNanos);
+                replica.getModel().markChanged(nowNanos);
+            }
+            case Action.Prefetch(WorkerState worker, ApprovedArtifact artifact) -> {
+                state.getArtifacts().recordPrefetch(worker, artifact, nowNanos);
+                assignments.addPrefetch(worker, artifact);
+            }
+            case Action.SetObstacle(ModelState model, Purpose purpose, Obstacle obstacle) -> {
+                long evaluationCount = model.isCritical()
+                        ? 0
+                        : (long) failedSearchCount * state.getOccupancies().size();
+                long delayNanos = Math.max(LOADS.retryNanos(), RETRY_NANOS_PER_EVALUATION * evaluationCount);
+                model.setObstacle(purpose, obstacle, obstacle.isLasting() ? delayNanos : 0, nowNanos);
+            }
+        }
+    }
+
+    private void assignReplica(Replica replica, ReplicaClass replicaClass, double reservedSlots) {
+        replica.setReserve(replicaClass, reservedSlots, replica.getModel().isCritical());
+        state.markModelsChanged(replica.getWorker());
+        assignments.addReplica(replica);
+    }
+
+    private void evictReplica(Replica replica, Eviction.Cause cause, String message) {
+        String name = replica.getModel().getName();
+        if (cause == Eviction.Cause.DISPLACED && replica.isProtected()) {
+            throw new IllegalStateException("the pinned replica of " + name + " on "
+                    + replica.getWorker().getId() + " was displaced");
+        }
+        events.addEvent(PlacementEvent.Kind.EVICTION, replica, EventLog.formatKeyword(cause), message);
+        state.detachReplica(replica);
+        assignments.addEviction(replica.getWorker(), name, replica.getDigest(), cause);
+    }
+
+    public void applyPolicy(PolicySnapshot next) {
+        for (ModelState model : state.getModels()) {
+            ModelPolicy policy = next.findModel(model.getName());
+            if (policy == null) {
+                List.copyOf(state.getReplicas(model))
+                        .forEach(
+                                replica -> evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the model was removed"));
+                state.removeModel(model);
+            }
+        }
+        next.getPolicy().getModelsList().forEach(this::applyModel);
+        state.setPolicy(next);
+        Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
+        for (Occupancy occupancy : state.getOccupancies()) {
+            WorkerState worker = occupancy.getWorker();
+            if (worker.isCordoned() != cordoned.contains(worker.getId())) {
+                worker.setCordoned(!worker.isCordoned());
+                occupancy.getReplicas().forEach(replica -> replica.setRetiring(false, state.getNanos()));
+                state.markChanged(worker);
+                events.addWorkerEvent(worker, worker.isCordoned() ? "cordoned" : "uncordoned", "");
+            }
+        }
+        assignments.flushUrgent();
+    }
+
+    private void applyModel(ModelPolicy policy) {
+        ModelState known = state.findModel(policy.getName());
+        if (known != null && known.getPolicy().equals(policy)) {
+            return;
+        }
+        ModelState model = updateModel(known, policy, null);
+        ModelState canary = state.findHeldCanary(policy.getName());
+        if (canary != null && !canary.getPolicy().getActiveDigest().equals(policy.getCanaryDigest())) {
+            for (Replica replica : List.copyOf(state.getReplicas(canary))) {
+                if (replica.getDigest().equals(policy.getActiveDigest())) {
+                    moveReplica(replica, model);
+                } else {
+                    evictReplica(replica, Eviction.Cause.REPLACED, "the canary was aborted");
+                }
+            }
+            state.removeModel(canary);
+            canary = null;
+        }
+        if (!policy.getCanaryDigest().isEmpty()) {
+            ModelState held = updateModel(canary, createCanaryPolicy(policy), model);
+            state.selectReplicas(model, replica -> !replica.isPinned()).stream()
+                    .filter(replica -> replica.getDigest().equals(policy.getCanaryDigest()))
+                    .forEach(replica -> moveReplica(replica, held));
+        }
+    }
+
+    private ModelState updateModel(@Nullable ModelState known, ModelPolicy policy, @Nullable ModelState parent) {
+        ModelState model = known != null ? known : new ModelState(policy, parent, state.getNanos());
+        state.putModel(model);
+        Rollout before = model.getRollout();
+        model.setPolicy(policy);
+        model.markChanged(state.getNanos());
+        model.retrySearches();
+        for (Replica replica : List.copyOf(state.getReplicas(model))) {
+            if (model.findArtifact(replica.getDigest()) == null) {
+                evictReplica(replica, Eviction.Cause.NOT_APPROVED, "the digest was revoked");
+            } else if (model.getRollout() != before && !replica.isPinned()) {
+                replica.setRetiring(false, state.getNanos());
+            }
+        }
+        return model;
+    }
+
+    private static ModelPolicy createCanaryPolicy(ModelPolicy policy) {
+        return policy.toBuilder()
+                .setActiveDigest(policy.getCanaryDigest())
+                .setMemoryBytes(
+                        policy.getCanaryMemoryBytes() > 0 ? policy.getCanaryMemoryBytes() : policy.getMemoryBytes())
+                .clearReserveReplicas()
+                .clearReserveSlots()
+                .setStandbyReplicas(0)
+                .build();
+    }
+
+    private void moveReplica(Replica replica, ModelState model) {
+        state.detachReplica(replica);
+        replica.setModel(model);
+        state.attachReplica(replica);
+    }
+}

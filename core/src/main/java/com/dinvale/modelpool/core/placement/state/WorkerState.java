@@ -1,0 +1,230 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
+
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's session and liveness. Unless stated otherwise, its times are those of the pause-aware clock. */
+public final class WorkerState {
+    private final String id;
+    private final Map<String, Backoff> backoffsByModel = new HashMap<>();
+    /** When each gateway last reported that it has no link to the worker. */
+    private final Map<String, Long> missingLinkNanosByGateway = new HashMap<>();
+
+    private WorkerSpec spec;
+    private @Nullable WorkerReport lastReport;
+    private long policyRevision;
+    /** Sequence of the last assignment of this session; 0 once a report reflects it. */
+    private long awaitedSequence;
+    /** The replicas in the state derive from a report of the current session. */
+    private boolean reconciled;
+
+    private long lastMessageNanos;
+    private long silentNanos;
+    private long responsiveSinceNanos;
+    /** When the link last opened or closed. */
+    private long linkChangeNanos;
+    /** When a gateway first ejected one of the replicas since the last message, if one has. */
+    private @Nullable Long ejectedNanos;
+
+    private boolean connected;
+    private boolean linkMissing;
+    private boolean lost;
+    private boolean cordoned;
+    private boolean terminating;
+
+    WorkerState(String id, WorkerSpec spec) {
+        this.id = id;
+        this.spec = spec;
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public WorkerSpec getSpec() {
+        return spec;
+    }
+
+    /** Returns a key that is equal for the workers that share CPUs. */
+    public String getMachineId() {
+        return spec.getMachineId().isEmpty() ? id : spec.getMachineId();
+    }
+
+    /** Returns how many processes the worker's machine may start at a time. */
+    public int getMachineBudget() {
+        return spec.getMachineCpuCount() > 0 ? spec.getMachineCpuCount() : Math.max(1, spec.getSlotCount());
+    }
+
+    /** Returns the last report of this session, if there is one. */
+    public @Nullable WorkerReport findLastReport() {
+        return lastReport;
+    }
+
+    public long getPolicyRevision() {
+        return policyRevision;
+    }
+
+    public long getSilentNanos() {
+        return silentNanos;
+    }
+
+    public long getResponsiveSinceNanos() {
+        return responsiveSinceNanos;
+    }
+
+    public boolean isLost() {
+        return lost;
+    }
+
+    public boolean isCordoned() {
+        return cordoned;
+    }
+
+    public boolean isTerminating() {
+        return terminating;
+    }
+
+    /** Returns whether most gateways have no link to the worker. */
+    public boolean isLinkMissing() {
+        return linkMissing;
+    }
+
+    /** Returns whether no report reflects the last assignment yet. */
+    public boolean isAwaitingReport() {
+        return awaitedSequence != 0;
+    }
+
+    public boolean isResponsive() {
+        return !lost && silentNanos < LIVENESS.suspectNanos();
+    }
+
+    public boolean isLeaving() {
+        return cordoned || terminating;
+    }
+
+    /** Returns whether the worker's replicas may be changed. */
+    public boolean isAssignable() {
+        return connected && reconciled && isResponsive();
+    }
+
+    /** Returns whether the worker may get new replicas. */
+    public boolean isSchedulable() {
+        return isAssignable() && !isLeaving();
+    }
+
+    /** {@code nowNanos} is on the real clock. */
+    public boolean isBackingOff(String model, long nowNanos) {
+        Backoff backoff = backoffsByModel.get(model);
+        return backoff != null && backoff.isWaiting(nowNanos);
+    }
+
+    /** A replica that was ready is loaded again at once the first time. {@code nowNanos} is on the real clock. */
+    void recordFailure(String model, boolean wasReady, long nowNanos) {
+        backoffsByModel.values().removeIf(backoff -> backoff.isExpired(nowNanos));
+        backoffsByModel.computeIfAbsent(model, _ -> new Backoff()).recordFailure(wasReady ? 1 : 0, nowNanos);
+    }
+
+    void setCordoned(boolean next) {
+        cordoned = next;
+    }
+
+    void openSession(WorkerSpec nextSpec, long nowNanos) {
+        spec = nextSpec;
+        connected = true;
+        linkChangeNanos = nowNanos;
+        reconciled = false;
+        lastReport = null;
+        awaitedSequence = 0;
+        recordMessage(policyRevision, nowNanos);
+        markResponsive(nowNanos);
+    }
+
+    void closeSession(long nowNanos) {
+        connected = false;
+        linkChangeNanos = nowNanos;
+    }
+
+    void recordMessage(long revision, long nowNanos) {
+        policyRevision = revision;
+        lastMessageNanos = nowNanos;
+        ejectedNanos = null;
+    }
+
+    void recordAssignment(long sequence) {
+        awaitedSequence = sequence;
+    }
+
+    void recordReport(WorkerReport report, long term) {
+        lastReport = report;
+        terminating = report.getTerminating();
+        if (report.getAssignmentTerm() == term && report.getAssignmentSequence() >= awaitedSequence) {
+            awaitedSequence = 0;
+        }
+    }
+
+    /** Returns whether this is the first time since the session began or the worker was lost. */
+    boolean markReconciled() {
+        boolean first = !reconciled;
+        reconciled = true;
+        return first;
+    }
+
+    void markResponsive(long nowNanos) {
+        lost = false;
+        silentNanos = 0;
+        responsiveSinceNanos = nowNanos;
+    }
+
+    void markLost() {
+        lost = true;
+        reconciled = false;
+    }
+
+    void recordEjection(long nowNanos) {
+        ejectedNanos = Objects.requireNonNullElse(ejectedNanos, nowNanos);
+    }
+
+    void recordMissingLink(String gatewayId, long nowNanos) {
+        missingLinkNanosByGateway.put(gatewayId, nowNanos);
+    }
+
+    /**
+     * The limits on silence allow for a worker that stopped a whole heartbeat period after its last message. An ejection
+     * shows that it stopped earlier, so the rest of that period counts as elapsed.
+     */
+    void updateSilence(int gatewayCount, long nowNanos) {
+        silentNanos = nowNanos - lastMessageNanos;
+        if (ejectedNanos != null && silentNanos >= LIVENESS.suspectNanos()) {
+            silentNanos = Math.max(silentNanos, nowNanos - ejectedNanos + LIVENESS.heartbeatNanos());
+        }
+        if (!missingLinkNanosByGateway.isEmpty()) {
+            missingLinkNanosByGateway.values().removeIf(nanos -> nowNanos - nanos >= LIVENESS.suspectNanos());
+        }
+        linkMissing = missingLinkNanosByGateway.size() > gatewayCount / 2;
+    }
+
+    boolean isHeard() {
+        return connected && silentNanos < LIVENESS.lostNanos();
+    }
+
+    /** Returns why the worker counts as lost, or null. {@code gatewaysImpaired} excuses missing links. */
+    @Nullable
+    String findLossCause(boolean gatewaysImpaired, long nowNanos) {
+        if (!connected && nowNanos - linkChangeNanos >= LIVENESS.reconnectNanos()) {
+            return "its link closed";
+        }
+        if (nowNanos - lastMessageNanos >= LIVENESS.suspectNanos() && silentNanos >= LIVENESS.lostNanos()) {
+            return "no message for " + silentNanos / MILLISECOND + " ms";
+        }
+        return linkMissing && !gatewaysImpaired && nowNanos - linkChangeNanos >= LIVENESS.discoveryNanos()
+                ? "most gateways have no link to " + spec.getLinkAddress()
+                : null;
+    }
+}

@@ -1,0 +1,281 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.Ejection;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the {@link ClusterState} in line with the workers' sessions, heartbeats and reports. */
+public final class WorkerTracker {
+    private final ClusterState state;
+    private final EventLog events;
+    private final AssignmentQueue assignments;
+    private final Scheduler livenessClock;
+    private final long term;
+    private long lastJoinNanos;
+    private boolean capacityAdded;
+    /** Most gateways lack links to most workers, so the fault is at the gateways. */
+    private boolean gatewaysImpaired;
+
+    /** {@code livenessClock} stands still while this process cannot read the workers' messages. */
+    public WorkerTracker(ClusterState state, StateWriter writer, EventLog events, Scheduler livenessClock, long term) {
+        this.state = state;
+        this.events = events;
+        this.livenessClock = livenessClock;
+        this.term = term;
+        assignments = writer.getAssignments();
+        lastJoinNanos = livenessClock.getNanos();
+    }
+
+    /** Returns whether a worker that this leader did not know has connected within the gap between joins. */
+    public boolean isJoining() {
+        return livenessClock.getNanos() - lastJoinNanos < LIVENESS.joinGapNanos();
+    }
+
+    private @Nullable WorkerState findWorker(String id) {
+        Occupancy occupancy = state.findOccupancy(id);
+        return occupancy == null ? null : occupancy.getWorker();
+    }
+
+    public WorkerState connectWorker(String id, WorkerSpec spec) {
+        WorkerState worker = findWorker(id);
+        if (worker == null) {
+            worker = new WorkerState(id, spec);
+            worker.setCordoned(
+                    state.getPolicy().getPolicy().getCordonedWorkersList().contains(id));
+            state.addWorker(worker);
+            lastJoinNanos = livenessClock.getNanos();
+        }
+        assignments.discardChanges(worker);
+        state.getArtifacts().removeWorker(worker);
+        worker.openSession(spec, livenessClock.getNanos());
+        events.addWorkerEvent(worker, "connected", "");
+        return worker;
+    }
+
+    public void disconnectWorker(String id) {
+        WorkerState worker = findWorker(id);
+        if (worker != null) {
+            worker.closeSession(livenessClock.getNanos());
+            state.getArtifacts().removeWorker(worker);
+        }
+    }
+
+    /** Forgets a worker, unless it is live. */
+    public void removeWorker(String id) {
+        WorkerState worker = findWorker(id);
+        if (worker != null && worker.isLost()) {
+            assignments.discardChanges(worker);
+            state.removeWorker(worker);
+            events.addWorkerEvent(worker, "removed", "");
+        }
+    }
+
+    /** Receives every message of a connected worker, heartbeats included. */
+    public void applyMessage(String id, NodeMessage message) {
+        WorkerState worker = findWorker(id);
+        if (worker == null) {
+            return;
+        }
+        long livenessNanos = livenessClock.getNanos();
+        worker.recordMessage(message.getPolicyRevision(), livenessNanos);
+        if (!worker.isResponsive() && worker.findLossCause(gatewaysImpaired, livenessNanos) == null) {
+            restoreWorker(worker);
+        }
+        if (message.hasTracker()) {
+            state.getArtifacts().applyRequest(worker, message.getTracker(), state.getNanos());
+        } else if (message.hasWorkerReport()) {
+            // The report would undo what has not been sent, so that goes first and the worker reports again.
+            assignments.flushWorker(worker);
+            applyReport(worker, message.getWorkerReport());
+        }
+        assignments.flushUrgent();
+    }
+
+    /** Applies what a gateway reports about workers. */
+    public void applyGatewayReport(String gatewayId, DemandReport report) {
+        for (String id : report.getUnreachableWorkerIdsList()) {
+            WorkerState worker = findWorker(id);
+            if (worker != null) {
+                worker.recordMissingLink(gatewayId, livenessClock.getNanos());
+            }
+        }
+        for (Ejection ejection : report.getEjectionsList()) {
+            WorkerState worker = findWorker(ejection.getWorkerId());
+            if (worker != null) {
+                worker.recordEjection(livenessClock.getNanos());
+            }
+            String message = gatewayId + ": " + ejection.getCause();
+            events.addEvent(
+                    PlacementEvent.Kind.EJECTION,
+                    ejection.getWorkerId(),
+                    ejection.getModel(),
+                    "",
+                    "",
+                    "ejected",
+                    message);
+        }
+    }
+
+    /** Classifies silent and unreachable workers. */
+    public void updateLiveness() {
+        long livenessNanos = livenessClock.getNanos();
+        int gatewayCount = state.getPolicy().getPolicy().getGatewaysCount();
+        int missingLinkBalance = 0;
+        for (Occupancy occupancy : state.getOccupancies()) {
+            WorkerState worker = occupancy.getWorker();
+            worker.updateSilence(gatewayCount, livenessNanos);
+            missingLinkBalance += !worker.isHeard() ? 0 : worker.isLinkMissing() ? 1 : -1;
+        }
+        gatewaysImpaired = missingLinkBalance > 0;
+        for (Occupancy occupancy : state.getOccupancies()) {
+            WorkerState worker = occupancy.getWorker();
+            String cause = worker.isLost() ? null : worker.findLossCause(gatewaysImpaired, livenessNanos);
+            if (cause != null) {
+                loseWorker(occupancy, cause);
+            } else if (!worker.isResponsive() && !occupancy.getReplicas().isEmpty()) {
+                state.markChanged(worker);
+            }
+        }
+        if (capacityAdded) {
+            capacityAdded = false;
+            state.getModels().forEach(model -> model.retrySearches());
+        }
+    }
+
+    private void loseWorker(Occupancy occupancy, String cause) {
+        WorkerState worker = occupancy.getWorker();
+        assignments.flushWorker(worker);
+        worker.markLost();
+        events.addWorkerEvent(
+                worker, "lost", cause + "; it had " + occupancy.getReplicas().size() + " replicas");
+        for (Replica replica : occupancy.getReplicas()) {
+            replica.getModel().retrySearches();
+            state.detachReplica(replica);
+        }
+    }
+
+    private void restoreWorker(WorkerState worker) {
+        boolean wasLost = worker.isLost();
+        worker.markResponsive(livenessClock.getNanos());
+        state.markModelsChanged(worker);
+        if (wasLost) {
+            events.addWorkerEvent(worker, "returned", "");
+            reconcileReplicas(worker);
+        }
+    }
+
+    private void applyReport(WorkerState worker, WorkerReport report) {
+        if (worker.isTerminating() != report.getTerminating()) {
+            state.markChanged(worker);
+            if (report.getTerminating()) {
+                events.addWorkerEvent(worker, "terminating", "");
+            }
+        }
+        worker.recordReport(report, term);
+        report.getFailuresList().forEach(failure -> applyFailure(worker, failure));
+        reconcileReplicas(worker);
+    }
+
+    private void applyFailure(WorkerState worker, ReplicaFailure failure) {
+        long nowNanos = state.getNanos();
+        Replica replica = state.getOccupancy(worker).findByDigest(failure.getModel(), failure.getDigest());
+        PlacementEvent event = events.addEvent(
+                PlacementEvent.Kind.FAILURE,
+                worker.getId(),
+                failure.getModel(),
+                failure.getDigest(),
+                replica == null ? "" : EventLog.formatKeyword(replica.getReplicaClass()),
+                EventLog.formatKeyword(failure.getKind()),
+                failure.getMessage());
+        if (replica == null) {
+            return;
+        }
+        ModelState model = replica.getModel();
+        model.recordFailure(replica.getVersion(), failure, event);
+        model.markChanged(nowNanos);
+        worker.recordFailure(model.getName(), replica.isReady(), nowNanos);
+        boolean local = failure.getKind() == ReplicaFailure.Kind.REJECTED;
+        if (failure.getKind() == ReplicaFailure.Kind.FETCH_FAILED) {
+            state.getArtifacts().recordFailedFetch(failure.getDigest(), nowNanos);
+            // A fetch that fails while other workers serve the digest is that worker's problem.
+            local = state.getReplicas(model).stream()
+                    .anyMatch(other -> other.isServing() && other.getDigest().equals(failure.getDigest()));
+        }
+        if (!replica.isReady() && !local) {
+            model.recordFailedLoad(replica.getVersion(), nowNanos);
+        }
+    }
+
+    private void reconcileReplicas(WorkerState worker) {
+        WorkerReport report = worker.findLastReport();
+        // An earlier report would undo the assignments that are on their way. The worker reports again after them.
+        if (report == null || worker.isAwaitingReport() || worker.isLost()) {
+            return;
+        }
+        Occupancy occupancy = state.getOccupancy(worker);
+        List<Replica> missing = new ArrayList<>(occupancy.getReplicas());
+        for (ReplicaStatus status : report.getReplicasList()) {
+            // A pinned replica is part of the reserve, also if its digest has since become the held canary.
+            ModelState model = status.getReplicaClass() == ReplicaClass.PINNED
+                    ? state.findModel(status.getModel())
+                    : state.findOwner(status.getModel(), status.getDigest());
+            if (status.getState() == ReplicaState.DRAINING) {
+                continue;
+            }
+            if (model != null && model.findArtifact(status.getDigest()) != null) {
+                missing.remove(applyStatus(occupancy, model, status));
+            } else if (state.getPolicy().getRevision() >= Math.max(1, worker.getPolicyRevision())) {
+                assignments.addEviction(worker, status.getModel(), status.getDigest(), Eviction.Cause.NOT_APPROVED);
+            }
+        }
+        missing.forEach(state::detachReplica);
+        if (worker.markReconciled()) {
+            capacityAdded = true;
+            state.markChanged(worker);
+        }
+    }
+
+    private Replica applyStatus(Occupancy occupancy, ModelState model, ReplicaStatus status) {
+        WorkerState worker = occupancy.getWorker();
+        ReplicaVersion version = ReplicaVersion.newBuilder()
+                .setDigest(status.getDigest())
+                .setRuntime(status.getRuntime().isEmpty() ? model.getPolicy().getRuntime() : status.getRuntime())
+                .setMemoryBytes(status.getMemoryBytes())
+                .build();
+        Replica replica = occupancy.findByDigest(status.getModel(), status.getDigest());
+        boolean known = replica != null && replica.getVersion().equals(version);
+        if (replica == null || !known) {
+            replica = new Replica(worker, model, version, state.getNanos());
+            state.attachReplica(replica);
+        }
+        boolean wasReady = replica.isReady();
+        state.setStarting(replica, status.getStarting());
+        if (replica.applyStatus(status, state.getNanos())) {
+            state.markModelsChanged(worker);
+        }
+        if (replica.isReady() && !wasReady) {
+            replica.getModel().recordReady(version, status, known);
+            state.markChanged(worker);
+            if (known) {
+                String message = "loaded in " + status.getLoadNanos() / MILLISECOND + " ms";
+                events.addEvent(PlacementEvent.Kind.READY, replica, "", message);
+            }
+        }
+        return replica;
+    }
+}
