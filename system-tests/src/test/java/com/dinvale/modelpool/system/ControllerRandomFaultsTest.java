@@ -120,6 +120,18 @@ class ControllerRandomFaultsTest {
             replaceDisk(id);
             startController(id, memberIds);
         }
+        interruptRecovery(minority);
+    }
+
+    /** May crash controllers while they catch up or join an epoch. They keep their disks. */
+    private void interruptRecovery(List<String> ids) throws IOException {
+        for (String id : ids) {
+            if (random.nextBoolean()) {
+                sleepRandomly();
+                stopController(id, false);
+                startController(id, memberIds);
+            }
+        }
     }
 
     private void pauseLeader() {
@@ -185,6 +197,7 @@ class ControllerRandomFaultsTest {
                     == 200;
         });
         memberIds = nextIds;
+        interruptRecovery(nextIds.subList(0, 1));
         TestCluster.waitUntil(
                 "the new epoch",
                 () -> nextIds.stream()

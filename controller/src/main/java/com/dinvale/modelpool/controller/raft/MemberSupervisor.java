@@ -267,13 +267,16 @@ public final class MemberSupervisor implements AutoCloseable {
                 .anyMatch(status -> RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasHistory(status))) {
             stopMember();
             directory.setMembers(group.getMembersList());
+        } else if (member != null || newest.getEpochStarting()) {
+            // The epoch can then start even if its creator restarts.
+            beginEpoch(origin);
         } else {
             adoptOrigin(origin);
         }
         return origin;
     }
 
-    /** Joins a group that this process has just created, so that no later epoch exists. */
+    /** Joins a group that has only just been created, so that no later epoch exists. */
     void beginEpoch(GroupOrigin origin) throws IOException {
         adoptOrigin(origin);
         epochStarting = true;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * </ul>
  *
  * <p>The list of members is itself on that disk, and may be of an earlier epoch. So the second way also needs an answer
- * from every configured peer, unless a running process has just created the epoch.
+ * from every configured peer, unless a running process has just seen the epoch being created.
  */
 public final class RecoveryRule {
     private static final Comparator<MemberStatus> NEWEST_FIRST = Comparator.comparingLong(MemberStatus::getLastTerm)
