@@ -34,3 +34,28 @@ The store knew only the root token. Having it ask the controllers needs a new op
 
 - Replacing `tls.crt` one second before `tls.key` failed 5 of 1,030 new connections, because a node loaded the mismatched pair. It now signs and verifies one byte first, and otherwise keeps the previous pair.
 - With `MODELPOOL_CONTROLLERS` exported as the deployment guide says, `apply --dir DIR` would have gone to those controllers. The command line now takes precedence.
+
+## What a forced restore can prove
+
+The first version answered before the fence (70 results from a revoked digest), took any one gateway as proof, and revived revoked admin tokens.
+
+- **Proof.** A revocation is fenced through a blocking set, so a majority of the registered gateways includes one that knows it, provided that each has caught up since its start. A running majority of controllers proves the same. Otherwise the restore is refused. Stored logs alone prove nothing, because they may be old.
+- **A running quorum** went on acknowledging while its log was read. The random-fault test lost four writes that way on 0.2.1. The members are now stopped first. The checks run once before that too, so that a refusal stops nobody.
+- **Tokens.** Dropping them all would break every dashboard after a restore. Putting them into the policy would let a gateway supply one. The policy therefore lists only an id of each valid token, and a restore keeps those. A list of revoked ids would grow, and would miss what 0.2.1 revoked.
+
+## Revoked credentials
+
+A token was checked when its call began, so a change that waited for the store committed 5 s after the revocation. `Author` carries the token's hash to the queue of writes, where it is checked again.
+
+A grant lasted 2 minutes and could delete an approved artifact.
+
+| Option | Verdict |
+|---|---|
+| The leader tells the store to end all grants | A revocation would need the store |
+| Grants last 6 s, and the revocation waits for the last one (**chosen**) | It waits only after a recent grant or election |
+| The store marks what was looked up for an approval | Pushing an approved digest to a replaced store leaves it unmarked |
+| Only the leader deletes (**chosen**) | It gets a grant, then reads the approvals. The store's idle time of 10 minutes covers an approval that the read misses |
+
+## Large queries
+
+The leader spends at most a fifth of its time, and 50 MB/s, on `/v1/status` and `/v1/models`. Beyond that, callers wait and share a reply that is computed after they have arrived.

@@ -54,3 +54,9 @@ leader. The leader removed it and fenced the removal without waiting for it.
 The simulator could have kept the gateway stopped, but a service manager would make the same mistake. So a gateway now holds no lease while its
 own policy declares it stopped; the leader clears that when it hears from the gateway. The procedure is still needed for a gateway that restarts
 into a majority which has not applied the declaration.
+
+## Explicit states
+
+`ApprovalLease` has four states, and `ApprovalLeaseTest` checks 14 events in each. The state is derived when it is read, not stored: a timer that ends a lease could run late, after a result has been written. The two intervals for relaying the policy and the directory became one, and 14 constants became the 11 fields of `LeaseThresholds`.
+
+The creation of a client key is fenced like a revocation. Before, a gateway that was cut off could answer 401 to an acknowledged key for one lease, and no client fails over on 401.

@@ -46,3 +46,36 @@ Seconds from the fault to the next acknowledged `PUT /v1/pool`; three controller
 | Follower wiped, from its restart until ready | | 2.23, 2.18, 1.97 |
 
 One leader change had no injected cause: at load average about 100, while one follower had a full disk, so that a single stall of the other was enough.
+
+## The snapshot that Ratis prefers
+
+A controller that had once received a snapshot stalled at a later start: revision 253 of 603. Ratis writes an MD5 file beside a received snapshot, and `findLatestSnapshot` prefers any snapshot that has one. Ours have a CRC inside instead, so the old one was loaded, and the log after it had been purged. The gate read the newest file, so it saw a complete log. The same rule kept Ratis from deleting the later snapshots.
+
+| Option | Verdict |
+|---|---|
+| Write MD5 files too | Needs a repair step for existing disks and for a crash between the two files. From reading the source, one unreadable MD5 file makes Ratis load no snapshot at all |
+| Delete MD5 files before each load (**chosen**) | One step, which also repairs stalled disks (`StoredDataTest`) |
+
+The existing test received a snapshot, but never restarted afterwards.
+
+## The list of members is on the old disk too
+
+"Every member has answered" used the members of the stored epoch. A disk from a time of one member is one old disk of three, but a majority of its own group, so it led alone. The same holds for two disks of five.
+
+| Option | Verdict |
+|---|---|
+| Ask the gateways | They keep nothing across a power failure |
+| Wait for non-members only if their number allows such a minority | Misses controllers that a forced epoch retired and that still run |
+| Wait for everyone in `--peers`, which is not in the data directory (**chosen**) | A stale `--peers` now blocks a full restart, with a message that names the entry |
+
+A new epoch must start although `--peers` still lists the dead, so a process that has seen its creation vouches for it until the first entry is applied.
+
+If `--peers` is as old as the disk, nothing local can tell. Two additions end that fork when the others return: a status request carries the caller's group, and a change of members raises the revision to `epoch × 2^40`, above anything that the fork has handed out. The price is long revision numbers.
+
+## A majority of old disks
+
+The manual said that this cannot be detected. The leader did refuse gateways with a newer revision, but went on committing. Once its revision reached theirs, they confirmed a policy that they had never applied. One of our own tests relied on that. `RollbackDetector` now stops the leader, and the first write of a term waits for a majority of the gateways or 2 s. Adopting their policy without an operator was rejected: one gateway's key would then approve digests. A gateway that connects later, after the leader has reused its revision, is still not noticed; that would need a lineage id in every revision.
+
+## Timing
+
+A crashed leader is replaced once a majority sees its connections close, and one that gets SIGTERM hands over first. A snapshot is taken every 256 entries. A damaged log is kept in `raft.damaged`, and a member with a full disk tries again every 3 s.
