@@ -7,6 +7,7 @@ faults    what stock clients get while one gateway after another is paused, slow
 restart   the same during a rolling restart of every gateway
 cost      latency, CPU time and memory when all is well
 overload  the latency of a critical model beside a flood of large bulk requests, which is over its quota
+clients   the Java client beside grpc-java; needs JAVA_HOME and Maven
 """
 
 import argparse
@@ -25,7 +26,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "gateway"))
 
 from clients import send_requests
 from load import Load, Server, read_compiler_seconds, run_load
-from servers import Endpoint, Pool, fetch_text, run_command
+from servers import CHECKOUT, Endpoint, Pool, fetch_text, run_command
 
 CPUS = ",".join(map(str, sorted(os.sched_getaffinity(0))))
 REPEAT_COUNT = 3
@@ -139,7 +140,20 @@ def measure_overload(pool: Pool) -> None:
     print("proxy", describe_memory(proxy), describe_proxy(proxy))
 
 
+def measure_clients(pool: Pool) -> None:
+    libraries = pool.directory / "lib"
+    goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
+    run_command("mvn", "-q", "-f", CHECKOUT / "benchmarks/gateway/pom.xml", goal, f"-DoutputDirectory={libraries}")
+    java = f"{os.environ['JAVA_HOME']}/bin/java"
+    class_path = ["-cp", f"{pool.home}/lib/*:{libraries}/*:{libraries}"]
+    run_command(f"{java}c", *class_path, "-d", libraries, CHECKOUT / "benchmarks/proxy/ClientCost.java")
+    command = [java, f"@{pool.home}/conf/common.options", "-XX:+UseSerialGC", *class_path, "ClientCost"]
+    for name in ["modelpool", "grpc-java"] * REPEAT_COUNT:
+        print(run_command(*command, name, pool.gateways[0]["grpc"], pool.authority_file, "instant"), flush=True)
+
+
 MEASUREMENTS = {
+    "clients": measure_clients,
     "faults": measure_faults,
     "restart": measure_restart,
     "cost": measure_cost,

@@ -103,7 +103,7 @@ class Pool:
         return self.start_server(command, ports, None)
 
     def start_haproxy(self, *, client_tls: bool) -> Endpoint:
-        """Start HAProxy with the shipped configuration, in which only addresses and paths are replaced."""
+        """Start HAProxy with the shipped configuration, on two threads like the proxy."""
         ports = find_free_port(), find_free_port()
         tls_directory = self.directory / f"haproxy-{ports[0]}"
         options = ["--role=monitor", "--hosts=127.0.0.1,localhost", f"--output={tls_directory}"]
@@ -113,6 +113,7 @@ class Pool:
             listener = " ssl crt /etc/haproxy/modelpool/tls.crt alpn h2"
             text = text.replace(listener + ",http/1.1", "").replace(listener, " proto h2")
         text = text.replace("/etc/haproxy/modelpool", str(tls_directory))
+        text = text.replace("global\n", "global\n    nbthread 2\n")
         text = text.replace("bind :8000", f"bind 127.0.0.1:{ports[0]}")
         text = text.replace("bind :8001", f"bind 127.0.0.1:{ports[1]}")
         for index, gateway in enumerate(self.gateways):

@@ -56,21 +56,25 @@ final class RequestHead {
         try {
             CodedInputStream input = CodedInputStream.newInstance(
                     openBody(message, body.getByte(0) == 0 ? null : encoding), /* bufferSize= */ 128);
-            for (int count = 0; count < MAX_FIELD_COUNT && !input.isAtEnd(); count++) {
-                readField(input);
+            int fieldCount = 0;
+            while (fieldCount < MAX_FIELD_COUNT && !input.isAtEnd() && readField(input)) {
+                fieldCount++;
             }
         } catch (IOException e) {
             // What precedes the error counts.
         }
     }
 
-    private void readField(CodedInputStream input) throws IOException {
+    /** Returns false at the tensors if the name is known, since protobuf libraries write fields in order. */
+    private boolean readField(CodedInputStream input) throws IOException {
         int tag = input.readTag();
         if (WireFormat.getTagWireType(tag) != WIRETYPE_LENGTH_DELIMITED) {
-            input.skipField(tag);
-            return;
+            return input.skipField(tag);
         }
         int fieldNumber = WireFormat.getTagFieldNumber(tag);
+        if (fieldNumber >= ModelInferRequest.INPUTS_FIELD_NUMBER && !modelName.isEmpty()) {
+            return false;
+        }
         int length = input.readRawVarint32();
         if (length <= MAX_TEXT_BYTES && fieldNumber == ModelInferRequest.MODEL_NAME_FIELD_NUMBER) {
             modelName = new String(input.readRawBytes(length), UTF_8);
@@ -79,6 +83,7 @@ final class RequestHead {
         } else {
             input.skipRawBytes(length);
         }
+        return true;
     }
 
     /** Reads a map entry, in which every protobuf library writes the key before the value. */
