@@ -9,9 +9,8 @@ import com.dinvale.modelpool.api.proto.TransferScheme;
  * @param bytesPerSecond cap on artifact traffic in each direction; 0 means no limit
  * @param cacheBytes limit on the cache's files, those in use included
  * @param cacheEnabled false deletes a file as soon as no replica uses it
- * @param prioritiesEnabled false treats every model's fetches as equals
- * @param pacingEnabled whether fetches slow down when they raise the link's round-trip time
- * @param leavesEnabled whether a worker with an exclusive slot asks to be a leaf of swarms
+ * @param pacingEnabled whether uploads have a {@link SendWindow}
+ * @param leavesEnabled whether a worker whose reserves leave little CPU time asks to be a leaf of swarms
  */
 public record TransferSettings(
         StoreLocation store,
@@ -20,6 +19,5 @@ public record TransferSettings(
         TransferScheme scheme,
         long cacheBytes,
         boolean cacheEnabled,
-        boolean prioritiesEnabled,
         boolean pacingEnabled,
         boolean leavesEnabled) {}

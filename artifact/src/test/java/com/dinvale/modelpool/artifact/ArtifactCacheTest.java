@@ -197,7 +197,7 @@ class ArtifactCacheTest {
         ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 1);
         Worker worker = fleet.addWorker(
                 "worker",
-                new TransferSettings(fleet.location, 0, 0, TransferScheme.STORE, SIZE, false, true, true, true),
+                new TransferSettings(fleet.location, 0, 0, TransferScheme.STORE, SIZE, false, true, true),
                 Security.LOOPBACK);
         worker.release(worker.load(artifact));
         worker.load(artifact);

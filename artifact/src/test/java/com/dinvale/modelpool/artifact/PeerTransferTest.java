@@ -8,6 +8,7 @@ import com.dinvale.modelpool.artifact.TransferFleet.Worker;
 import com.dinvale.modelpool.artifact.store.StoreNode;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -16,8 +17,10 @@ import java.nio.file.*;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.*;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +71,7 @@ class PeerTransferTest {
         fleet.waitForHolders(artifact, 4);
         fleet.stopStore();
         TransferSettings settings = new TransferSettings(
-                fleet.location, 0, SIZE, TransferScheme.SWARM, Long.MAX_VALUE, true, true, true, leavesEnabled);
+                fleet.location, 0, SIZE, TransferScheme.SWARM, Long.MAX_VALUE, true, true, leavesEnabled);
         List<Worker> protectedWorkers = IntStream.range(0, 4)
                 .mapToObj(index -> fleet.addWorker("protected-" + index, settings, Security.LOOPBACK))
                 .toList();
@@ -243,6 +246,32 @@ class PeerTransferTest {
             TransferFleet.corruptFile(fleet.getStoredFile(artifact), 1 << 16);
         }
         assertIntact(startFetches(TransferScheme.SWARM, 2, 0));
+    }
+
+    @Test
+    void readerThatStopsHasAtMostOneWindowWaitingInTheKernel() throws Exception {
+        String digest = fleet.pushArtifact(16 << 20, 2).getDigest();
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), fleet.location.url().getPort())) {
+            socket.getOutputStream()
+                    .write(("GET /v1/artifacts/" + digest + " HTTP/1.1\r\nHost: store\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            // Reading first lets the kernel grow a buffer that has no limit.
+            socket.getInputStream().skipNBytes(4 << 20);
+            TransferFleet.waitUntil(() -> readPeerSendQueueBytes(socket) > SendWindow.WINDOW_BYTES / 4);
+            Thread.sleep(200);
+            assertThat(readPeerSendQueueBytes(socket)).isLessThan(2L * SendWindow.WINDOW_BYTES);
+        }
+    }
+
+    private static long readPeerSendQueueBytes(Socket socket) {
+        Pattern row = Pattern.compile(":%04X \\w+:%04X 01 (\\w+):".formatted(socket.getPort(), socket.getLocalPort()));
+        return Stream.of("tcp", "tcp6")
+                .map(name -> new File("/proc/net/" + name))
+                .filter(File::exists)
+                .flatMap(table -> row.matcher(Assertions.contentOf(table)).results())
+                .mapToLong(match -> Long.parseLong(match.group(1), 16))
+                .sum();
     }
 
     @Test

@@ -87,7 +87,6 @@ public final class TransferBenchmark {
                     scheme,
                     Long.MAX_VALUE,
                     true,
-                    true,
                     Boolean.parseBoolean(options.get("pacing")),
                     true);
             Worker worker = fleet.addWorker(

@@ -132,7 +132,7 @@ public final class TransferFleet implements AutoCloseable {
     }
 
     TransferSettings createSettings(TransferScheme scheme, long bytesPerSecond, long cacheBytes) {
-        return new TransferSettings(location, 0, bytesPerSecond, scheme, cacheBytes, true, true, true, true);
+        return new TransferSettings(location, 0, bytesPerSecond, scheme, cacheBytes, true, true, true);
     }
 
     Worker addWorker(TransferScheme scheme, long bytesPerSecond) {

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.artifact.store;
 
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
-import com.dinvale.modelpool.artifact.PacingHandler;
+import com.dinvale.modelpool.artifact.SendWindow;
 import com.dinvale.modelpool.transport.*;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -35,7 +35,7 @@ public final class StoreNode implements RunningNode {
                         MAX_CONNECTIONS,
                         channel -> {
                             if (pacingEnabled) {
-                                channel.pipeline().addLast(new PacingHandler(channel));
+                                SendWindow.limitChannel(channel);
                             }
                             channel.pipeline()
                                     .addLast(

@@ -3,7 +3,7 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.TransferRequest;
 import com.dinvale.modelpool.artifact.ChunkManifest;
-import com.dinvale.modelpool.artifact.PacingHandler;
+import com.dinvale.modelpool.artifact.SendWindow;
 import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.core.transfer.CpuBudget;
@@ -58,7 +58,7 @@ final class PeerServer {
     void acceptChannel(Channel channel) {
         Upload upload = new Upload(this, channel);
         if (settings.pacingEnabled()) {
-            channel.pipeline().addLast(new PacingHandler(channel));
+            SendWindow.limitChannel(channel);
         }
         channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
         uploads.add(upload);

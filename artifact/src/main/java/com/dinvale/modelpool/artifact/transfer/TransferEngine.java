@@ -83,7 +83,7 @@ public final class TransferEngine {
 
     /** Completes {@code lease} with the cached file, which stays until the lease is released or has failed. */
     public void acquireArtifact(ApprovedArtifact artifact, Priority priority, CompletableFuture<Path> lease) {
-        addLease(artifact, FetchPriority.of(settings.prioritiesEnabled() ? priority : Priority.STANDARD, false), lease);
+        addLease(artifact, FetchPriority.of(priority, false), lease);
     }
 
     private void addLease(ApprovedArtifact artifact, FetchPriority priority, CompletableFuture<Path> lease) {

@@ -23,9 +23,8 @@ public final class TransferOptions extends StoreOptions {
             description = "Cap on artifact bytes per second, in each direction (default: 0, no cap).")
     long bytesPerSecond;
 
-    // A chain is nearest to the link rate and uses the least CPU, but runs at the rate of its slowest upstream link;
-    // force
-    // it where all links are equal. journal/artifact-transfer.md compares the schemes.
+    // A chain is nearest to the link rate and uses the least CPU, but runs at the rate of its slowest upstream link.
+    // Force it where all links are equal. journal/artifact-transfer.md compares the schemes.
     @Option(
             names = "--transfer",
             paramLabel = "SCHEME",
@@ -41,19 +40,15 @@ public final class TransferOptions extends StoreOptions {
     @Nullable
     Long cacheBytes;
 
-    // The next three switches gain nothing in production, so they are off. Turn one on to measure what the mechanism
-    // buys: journal/artifact-transfer.md and journal/transfer-pacing.md.
-    @Option(
-            names = "--no-artifact-cache",
-            description = "Delete an artifact as soon as no replica uses it; for comparisons.")
+    // Saves disk space, and is off because every restart and surge then fetches again, and nothing is prefetched. Turn
+    // it
+    // on if the disk holds little more than the resident models: journal/cold-load-gains.md.
+    @Option(names = "--no-artifact-cache", description = "Delete an artifact as soon as no replica uses it.")
     boolean cacheDisabled;
 
-    @Option(names = "--no-transfer-priorities", description = "Do not fetch critical models first; for comparisons.")
-    boolean prioritiesDisabled;
-
-    @Option(
-            names = "--no-transfer-pacing",
-            description = "Do not slow down fetches that raise the round-trip time; for comparisons.")
+    // Lifts the limit of 256 KiB per connection and round trip, and is off because the queue that then forms delays
+    // requests. Turn it on if workers are more than about 3 ms apart: journal/transfer-pacing.md.
+    @Option(names = "--no-transfer-pacing", description = "Do not limit the bytes that an upload has in flight.")
     boolean pacingDisabled;
 
     // Shortens a surge's scale-out by several seconds, and is off because the transfers then delay critical requests.
@@ -71,7 +66,6 @@ public final class TransferOptions extends StoreOptions {
                 scheme,
                 cacheBytes != null ? cacheBytes : DEFAULT_CACHE_TO_MEMORY_RATIO * workerMemoryBytes,
                 !cacheDisabled,
-                !prioritiesDisabled,
                 !pacingDisabled,
                 !leavesDisabled);
     }

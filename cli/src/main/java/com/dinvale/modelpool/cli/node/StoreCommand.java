@@ -26,10 +26,9 @@ public final class StoreCommand extends NodeCommand {
             description = "Cap on the bytes per second that the store sends in all (default: 0, no cap).")
     long bytesPerSecond;
 
-    // Gains a few percent of throughput, and is off because the queue that then forms delays the readers' requests.
-    // Turn it
-    // on to compare: journal/transfer-pacing.md.
-    @Option(names = "--no-transfer-pacing", description = "Do not slow down transfers that raise the round-trip time.")
+    // Lifts the limit of 256 KiB per connection and round trip, and is off because the queue that then forms delays the
+    // readers' requests. Turn it on if the workers are more than about 3 ms away: journal/transfer-pacing.md.
+    @Option(names = "--no-transfer-pacing", description = "Do not limit the bytes that a transfer has in flight.")
     boolean pacingDisabled;
 
     public StoreCommand() {
