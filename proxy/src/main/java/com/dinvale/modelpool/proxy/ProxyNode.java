@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import com.dinvale.modelpool.client.routing.BufferBudget;
 import com.dinvale.modelpool.client.routing.Connector;
+import com.dinvale.modelpool.client.routing.GatewayCounts;
 import com.dinvale.modelpool.client.routing.GatewayRouter;
 import com.dinvale.modelpool.client.routing.RouterSettings;
 import com.dinvale.modelpool.client.routing.TlsContexts;
@@ -48,6 +49,7 @@ public final class ProxyNode implements RunningNode {
     private final Set<CallerConnection> connections = ConcurrentHashMap.newKeySet();
     private final Transport.Listener httpListener;
     private final Transport.Listener grpcListener;
+    private int loggedReadyCount = -1;
     private volatile boolean draining;
 
     /** Returns once the proxy listens on both ports, which it opens only after its warm-up. */
@@ -98,9 +100,7 @@ public final class ProxyNode implements RunningNode {
                 transport, settings.httpAddress(), TlsCredentials.Usage.HTTP_SERVER, Http1CallerConnection::install);
         grpcListener = listen(
                 transport, settings.grpcAddress(), TlsCredentials.Usage.GRPC_SERVER, Http2CallerConnection::install);
-        acceptLoop.execute(() -> acceptLoop.scheduleRepeating(
-                SWEEP_PERIOD.toNanos(),
-                () -> visitConnections(connection -> connection.checkTimeouts(System.nanoTime()))));
+        acceptLoop.execute(() -> acceptLoop.scheduleRepeating(SWEEP_PERIOD.toNanos(), this::sweep));
         LOG.info("proxy serves REST on port {} and gRPC on port {}", getHttpPort(), getGrpcPort());
     }
 
@@ -130,6 +130,23 @@ public final class ProxyNode implements RunningNode {
             connections.add(connection);
             channel.closeFuture().addListener(closed -> connections.remove(connection));
         });
+    }
+
+    private void sweep() {
+        visitConnections(connection -> connection.checkTimeouts(System.nanoTime()));
+        context.router().countGateways(/* critical= */ true).thenAcceptAsync(this::logReadyCount, acceptLoop);
+    }
+
+    private void logReadyCount(GatewayCounts counts) {
+        if (counts.readyCount() == loggedReadyCount || draining) {
+            return;
+        }
+        loggedReadyCount = counts.readyCount();
+        if (counts.readyCount() > 0) {
+            LOG.info("{} of {} gateways are ready", counts.readyCount(), counts.knownCount());
+        } else {
+            context.router().describeGateways().thenAccept(errors -> LOG.warn("no gateway is ready: {}", errors));
+        }
     }
 
     private void visitConnections(Consumer<CallerConnection> visitor) {

@@ -54,7 +54,7 @@ final class Gateway {
     }
 
     String getLastError() {
-        return lastError;
+        return findConnection(0) != null && !ready ? "not ready" : lastError;
     }
 
     Http2Headers createHeaders(AsciiString method, AsciiString path, AsciiString... fields) {

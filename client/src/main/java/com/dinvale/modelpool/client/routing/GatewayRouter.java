@@ -59,6 +59,11 @@ public final class GatewayRouter {
         return CompletableFuture.supplyAsync(getLane(critical)::countGateways, getLoop(critical));
     }
 
+    /** Names each gateway with its last error. */
+    public CompletableFuture<String> describeGateways() {
+        return CompletableFuture.supplyAsync(criticalLane::describeGateways, criticalLane.getLoop());
+    }
+
     /** Creates the failure of a call that the caller itself ends. */
     public Failure createFailure(Reason reason, String modelName, String detail) {
         return RoutedCall.createFailure(

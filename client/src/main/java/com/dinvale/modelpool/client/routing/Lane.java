@@ -95,6 +95,10 @@ final class Lane {
                 selector.getGateways().size(), ready.size(), (int) avoidedCount, detector.getAvoidanceCount());
     }
 
+    String describeGateways() {
+        return selector.describeGateways();
+    }
+
     private void onConnectionChanged() {
         if (closed) {
             return;
