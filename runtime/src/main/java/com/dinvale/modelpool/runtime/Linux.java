@@ -14,10 +14,13 @@ import java.util.BitSet;
 
 /** The Linux calls that the JDK lacks. A thread id of 0 is the calling thread. */
 public final class Linux {
+    public static final int SIGKILL = 9;
     public static final int SIGCONT = 18;
     public static final int SIGSTOP = 19;
 
     private static final int RLIMIT_DATA = 2;
+    private static final int WNOHANG = 1;
+    private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int PR_SET_TIMERSLACK = 29;
     private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
     private static final int SCHED_ATTR_BYTES = 48;
@@ -34,6 +37,7 @@ public final class Linux {
 
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
     private static final MemorySegment KILL = findFunction("kill");
+    private static final MemorySegment SCHED_GETAFFINITY = findFunction("sched_getaffinity");
     private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
     private static final MemorySegment SYSCALL = findFunction("syscall");
 
@@ -56,6 +60,20 @@ public final class Linux {
     /** Has no effect if the process has exited. */
     public static void sendSignal(long pid, int signal) {
         callFunction(KILL, pid, signal, 0);
+    }
+
+    /** Makes this process the parent of its descendants whose own parents exit. */
+    static void adoptOrphans() {
+        callFunction(findFunction("prctl"), PR_SET_CHILD_SUBREAPER, 1, 0);
+    }
+
+    /** Has no effect unless {@code pid} is a child that has exited. */
+    static void reapChild(int pid) {
+        callFunction(findFunction("waitpid"), pid, 0, WNOHANG);
+    }
+
+    static int getParentPid() {
+        return callFunction(findFunction("getppid"), 0, 0, 0);
     }
 
     /** Sets the soft {@code RLIMIT_DATA} of a process, within its hard limit. Has no effect if it has exited. */
@@ -84,9 +102,13 @@ public final class Linux {
 
     /** Returns the CPUs on which the calling thread may run. */
     public static BitSet getAffinity() {
+        return getAffinity(0);
+    }
+
+    static BitSet getAffinity(int threadId) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocate(JAVA_LONG, CPU_MASK_WORDS);
-            callFunction(findFunction("sched_getaffinity"), 0, mask.byteSize(), mask.address());
+            callFunction(SCHED_GETAFFINITY, threadId, mask.byteSize(), mask.address());
             return BitSet.valueOf(mask.toArray(JAVA_LONG));
         }
     }

@@ -21,9 +21,8 @@ interface Model {
         return 0;
     }
 
-    /** Returns whether requests spend their time in {@link RequestControl#waitForTimer} instead of computing. */
-    default boolean usesTimer() {
-        return false;
+    default ModelProtocol.Suspension getSuspension() {
+        return ModelProtocol.Suspension.SIGNAL;
     }
 
     /** Receives outputs that are valid only during the call. */

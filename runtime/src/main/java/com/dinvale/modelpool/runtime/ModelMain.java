@@ -3,6 +3,7 @@ package com.dinvale.modelpool.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.ByteArrayOutputStream;
@@ -25,6 +26,7 @@ public final class ModelMain {
     private final long launchId;
     private final Map<Integer, RequestControl> controlsByThreadId = new ConcurrentHashMap<>();
     private volatile @Nullable Model model;
+    private volatile @Nullable UnpackedArchive archive;
     private int threadCount;
 
     private ModelMain(ModelRuntime runtime, long launchId) {
@@ -105,7 +107,7 @@ public final class ModelMain {
             // The worker has closed the connection.
         } catch (RuntimeException | Error e) {
             e.printStackTrace();
-            Runtime.getRuntime().halt(1);
+            System.exit(1);
         }
     }
 
@@ -128,17 +130,27 @@ public final class ModelMain {
         }
     }
 
-    private static void runRequest(
+    private void runRequest(
             Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
-        control.beginRequest(number, loaded.usesTimer());
-        loaded.runInference(loaded.getSignature().decodeInputs(batch), control, sink);
+        control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        try {
+            loaded.runInference(loaded.getSignature().decodeInputs(batch), control, sink);
+        } finally {
+            UnpackedArchive files = archive;
+            if (files != null && files.hasChanged()) {
+                System.exit(ModelProtocol.ARTIFACT_CHANGED_STATUS);
+            }
+        }
     }
 
     /** Returns the body of the {@code LOADED} frame. */
     private byte[] loadModel(ByteBuffer request) throws IOException {
         long handOverNanos = request.getLong();
         long memoryBytes = request.getLong();
-        Model loaded = runtime.loadModel(Path.of(UTF_8.decode(request).toString()), memoryBytes);
+        LoadRequest load = new LoadRequest(
+                Path.of(UTF_8.decode(request).toString()), memoryBytes, threadCount, Path.of(Long.toString(launchId)));
+        archive = runtime.unpackArchive(load);
+        Model loaded = runtime.loadModel(load, archive);
         long warmUpNanos = warmUp(loaded);
         if (warmUpNanos < REPEATED_WARM_UP_LIMIT_NANOS) {
             // The first run includes class loading and lazy initialization, so only the second shows the service time.
@@ -148,20 +160,20 @@ public final class ModelMain {
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
-        output.writeBoolean(loaded.usesTimer());
+        output.writeUTF(loaded.getSuspension().name());
         loaded.getSignature().writeTo(output);
         sleepUntil(handOverNanos + loaded.getMinLoadNanos());
         return reply.toByteArray();
     }
 
     /** Runs a request through the same code as a request thread does, and returns its duration. */
-    private static long warmUp(Model loaded) throws IOException {
+    private long warmUp(Model loaded) throws IOException {
         ByteBuffer batch = encodeTensors(loaded.createWarmUpInputs());
         RequestControl control = new RequestControl(ThreadIds.getCurrent());
         long startNanos = System.nanoTime();
         try {
             runRequest(loaded, batch, control, 1, ModelMain::encodeTensors);
-        } catch (InvalidInputException e) {
+        } catch (InvalidInputException | OperationFailedException e) {
             // A signature does not say which values or sizes are valid, so a sound model may reject these inputs.
             System.err.println("the model rejects its warm-up inputs: " + e.getMessage());
         }

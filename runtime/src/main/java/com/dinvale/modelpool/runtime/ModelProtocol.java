@@ -15,6 +15,18 @@ public final class ModelProtocol {
     public static final int REPLY_PREFIX_BYTES = PREFIX_BYTES + Long.BYTES;
     public static final int MAX_BODY_BYTES = 76 << 20;
 
+    /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
+    public static final long RUNTIME_HEADROOM_BYTES = 64 << 20;
+
+    /** Exit status: the processes of a model's program together exceed its memory. */
+    public static final int OUT_OF_MEMORY_STATUS = 121;
+
+    /** Exit status: something else has stopped the model's program. */
+    public static final int STOPPED_STATUS = 122;
+
+    /** Exit status: a file of the unpacked artifact has changed. */
+    public static final int ARTIFACT_CHANGED_STATUS = 123;
+
     /** A request id: the 4-byte id of its thread, and its 8-byte number among that thread's requests, from 1. */
     public static final int REQUEST_ID_BYTES = 12;
 
@@ -27,7 +39,7 @@ public final class ModelProtocol {
     /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte memory size and the artifact's path. */
     public static final byte LOAD = 1;
 
-    /** From the process: the 8-byte time of a warm-up request, a byte that says whether it takes {@link #SUSPEND}, and a {@link Signature}. */
+    /** From the process: the 8-byte time of a warm-up request, the name of a {@link Suspension}, and a {@link Signature}. */
     public static final byte LOADED = 2;
 
     /** To the process: any number of request ids. From the process: the 8-byte CPU time of each so far. */
@@ -51,14 +63,24 @@ public final class ModelProtocol {
     /** To the process: the id of a request that should end at once, with any reply. */
     public static final byte CANCEL = 9;
 
-    /** To the process: the id of a request whose timer stops. */
+    /** To the process: the id of a request that has lost its slot. */
     public static final byte SUSPEND = 10;
 
-    /** To the process: the id of a request whose timer runs again. */
+    /** To the process: the id of a request that has a slot again. */
     public static final byte RESUME = 11;
 
     /** To the process: start another request thread. A thread exits when its connection closes. */
     public static final byte ADD_THREAD = 12;
+
+    /** How a request is kept from using a slot that it has lost. */
+    public enum Suspension {
+        /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. */
+        SIGNAL,
+        /** It only waits, and {@link #SUSPEND} stops its timer. */
+        TIMER,
+        /** Another program computes it, which the process stops on {@link #SUSPEND} and binds like its own threads. */
+        DELEGATED
+    }
 
     private ModelProtocol() {}
 }

@@ -2,14 +2,17 @@ package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The values of a model's {@code runtime}. */
 public enum ModelRuntime {
     SYNTHETIC,
-    ONNX;
+    ONNX,
+    PROCESS;
 
     public static ModelRuntime parseName(String name) {
         try {
@@ -26,7 +29,27 @@ public enum ModelRuntime {
         }
     }
 
-    Model loadModel(Path artifact, long memoryBytes) throws IOException {
-        return this == ONNX ? new OnnxModel(artifact) : new SyntheticModel(artifact, memoryBytes);
+    /** Returns the files of an artifact that is an archive, or null if the runtime loads the artifact itself. */
+    @Nullable
+    UnpackedArchive unpackArchive(LoadRequest request) throws IOException {
+        if (this == SYNTHETIC || !UnpackedArchive.isArchive(request.artifact())) {
+            return null;
+        }
+        Path directory = Files.createDirectory(request.directory()).resolve("files");
+        return new UnpackedArchive(request.artifact(), directory, request.memoryBytes());
+    }
+
+    Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
+        return switch (this) {
+            case SYNTHETIC -> new SyntheticModel(request.artifact(), request.memoryBytes());
+            case ONNX -> new OnnxModel(archive == null ? request.artifact() : archive.findFile("model.onnx"));
+            case PROCESS -> {
+                if (archive == null) {
+                    throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "
+                            + ProgramManifest.FILE_NAME);
+                }
+                yield new ProgramModel(archive.findFile(ProgramManifest.FILE_NAME), request);
+            }
+        };
     }
 }

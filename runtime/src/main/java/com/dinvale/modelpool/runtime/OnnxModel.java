@@ -8,12 +8,10 @@ import ai.onnxruntime.OrtLoggingLevel;
 import ai.onnxruntime.OrtSession;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -94,22 +92,9 @@ final class OnnxModel implements Model {
         return signature;
     }
 
-    /** Returns zeros or empty strings, with 1 for each variable dimension. */
     @Override
     public List<Tensor> createWarmUpInputs() {
-        List<Tensor> inputs = new ArrayList<>();
-        for (Signature.Entry input : signature.inputs()) {
-            long[] shape = input.shape().stream()
-                    .mapToLong(dimension -> dimension < 0 ? 1 : dimension)
-                    .toArray();
-            int elementBytes = input.dataType() == DataType.BYTES
-                    ? Integer.BYTES
-                    : input.dataType().getElementBytes();
-            ByteBuffer zeros = ByteBuffer.allocateDirect(
-                    Math.multiplyExact(elementBytes, Tensor.countElements(input.name(), shape)));
-            inputs.add(new Tensor(input.name(), input.dataType(), shape, zeros));
-        }
-        return inputs;
+        return signature.createZeroInputs();
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.runtime;
 
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class RequestControl {
     private long sequence;
     private volatile boolean cancelled;
     private @Nullable Runnable cancelHandler;
+    private @Nullable Consumer<Boolean> suspensionHandler;
     private boolean begun;
     private boolean suspended;
     private boolean timed;
@@ -64,6 +66,9 @@ final class RequestControl {
         if (selectRequest(number)) {
             updateTimer();
             suspended = next;
+            if (suspensionHandler != null) {
+                suspensionHandler.accept(next);
+            }
             if (!next) {
                 LockSupport.unpark(thread);
             }
@@ -92,6 +97,18 @@ final class RequestControl {
     /** {@code handler} runs on the control thread, and never after it has been replaced. */
     synchronized void setCancelHandler(@Nullable Runnable handler) {
         cancelHandler = handler;
+    }
+
+    /** {@code handler} is told whether the request is suspended, now and after each change. */
+    synchronized void setSuspensionHandler(@Nullable Consumer<Boolean> handler) {
+        suspensionHandler = handler;
+        if (handler != null) {
+            handler.accept(suspended);
+        }
+    }
+
+    int getThreadId() {
+        return threadId;
     }
 
     void throwIfCancelled() {

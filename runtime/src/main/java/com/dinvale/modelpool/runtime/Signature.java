@@ -75,6 +75,23 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
                 + inputs.stream().map(Entry::name).toList());
     }
 
+    /** Returns zeros or empty strings, with 1 for each variable dimension. */
+    List<Tensor> createZeroInputs() {
+        List<Tensor> tensors = new ArrayList<>();
+        for (Signature.Entry input : inputs) {
+            long[] shape = input.shape().stream()
+                    .mapToLong(dimension -> dimension < 0 ? 1 : dimension)
+                    .toArray();
+            int elementBytes = input.dataType() == DataType.BYTES
+                    ? Integer.BYTES
+                    : input.dataType().getElementBytes();
+            ByteBuffer zeros = ByteBuffer.allocateDirect(
+                    Math.multiplyExact(elementBytes, Tensor.countElements(input.name(), shape)));
+            tensors.add(new Tensor(input.name(), input.dataType(), shape, zeros));
+        }
+        return tensors;
+    }
+
     void writeTo(DataOutput output) throws IOException {
         output.writeUTF(platform);
         for (List<Entry> entries : List.of(inputs, outputs)) {

@@ -86,8 +86,8 @@ final class SyntheticModel implements Model {
     }
 
     @Override
-    public boolean usesTimer() {
-        return !header.burn();
+    public ModelProtocol.Suspension getSuspension() {
+        return header.burn() ? ModelProtocol.Suspension.SIGNAL : ModelProtocol.Suspension.TIMER;
     }
 
     /** Hashing the input is part of the compute time. */

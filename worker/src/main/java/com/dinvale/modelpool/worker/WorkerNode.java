@@ -122,6 +122,7 @@ public final class WorkerNode implements RunningNode {
                 .setMachineCpuCount(Runtime.getRuntime().availableProcessors())
                 .setCacheBytes(
                         settings.transfer().cacheEnabled() ? settings.transfer().cacheBytes() : 0)
+                .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
                 .build();
         LeaderSession session = new LeaderSession();

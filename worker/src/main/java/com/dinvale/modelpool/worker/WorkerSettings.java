@@ -23,4 +23,5 @@ public record WorkerSettings(
         CpuIsolation.Mode isolation,
         Duration drainTimeout,
         Duration loadTimeout,
-        List<String> modelJavaOptions) {}
+        List<String> modelJavaOptions,
+        boolean allowsProcessRuntime) {}

@@ -23,6 +23,23 @@ final class OnnxModels {
                 2, "square",
                 11, encode(1, "shape", 2, encode(1, encode(1, INT64, 2, encode(1, encode(1, 2))))),
                 12, encode(1, "sum", 2, encode(1, encode(1, FLOAT))));
+        return writeModel(file, graph);
+    }
+
+    /** The model multiplies {@code x} by the one float in the file {@code weightsName}. */
+    static Path writeScale(Path file, String weightsName) throws IOException {
+        ByteString floats = encode(1, encode(1, FLOAT));
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "x", 1, "weight", 2, "y", 4, "Mul"),
+                        2, "scale",
+                        5, encode(1, 1, 2, FLOAT, 8, "weight", 13, encode(1, "location", 2, weightsName), 14, 1),
+                        11, encode(1, "x", 2, floats),
+                        12, encode(1, "y", 2, floats)));
+    }
+
+    private static Path writeModel(Path file, ByteString graph) throws IOException {
         return Files.write(file, encode(1, 9, 7, graph, 8, encode(2, 17)).toByteArray());
     }
 

@@ -74,6 +74,7 @@ final class WorkerFixture implements AutoCloseable {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)
                 .setMaxModels(1000)
+                .setAllowsProcessRuntime(true)
                 .build();
         WorkerCore.LeaderOutput leader = (WorkerReport report) -> {
             failures.addAll(report.getFailuresList());
@@ -166,6 +167,13 @@ final class WorkerFixture implements AutoCloseable {
     boolean isReady(String name) {
         return loop.callAndWait(core::listReplicas).stream()
                 .anyMatch(replica -> replica.getModel().equals(name) && replica.getState() == ReplicaState.READY);
+    }
+
+    long getPeakMemoryBytes(String name) {
+        return loop.callAndWait(core::listReplicas).stream()
+                .filter(replica -> replica.getModel().equals(name))
+                .mapToLong(replica -> replica.getPeakMemoryBytes())
+                .sum();
     }
 
     long getReservedBytes() {

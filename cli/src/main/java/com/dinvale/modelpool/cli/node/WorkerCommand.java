@@ -40,6 +40,11 @@ public final class WorkerCommand extends NodeCommand {
     Integer slotCount;
 
     @Option(
+            names = "--allow-process-runtime",
+            description = "Run the programs of models with 'runtime: process'. They get this worker's user and files.")
+    boolean allowsProcessRuntime;
+
+    @Option(
             names = "--memory",
             paramLabel = "SIZE",
             converter = Converters.Size.class,
@@ -121,7 +126,8 @@ public final class WorkerCommand extends NodeCommand {
                         isolation,
                         drainTimeout,
                         loadTimeout,
-                        modelJavaOptions));
+                        modelJavaOptions,
+                        allowsProcessRuntime));
         STARTED.complete(null);
         return node;
     }

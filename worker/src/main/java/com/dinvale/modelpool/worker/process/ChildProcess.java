@@ -2,12 +2,20 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelRuntime;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,9 +24,21 @@ import org.slf4j.LoggerFactory;
 final class ChildProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
 
+    /** Receives the end of the process, exactly once. */
+    interface ExitListener {
+        /** {@code kind} is null for a crash. */
+        void onExit(ReplicaFailure.@Nullable Kind kind, String message);
+    }
+
     private final ProcessContext context;
     private final ModelPolicy model;
     private final long launchId;
+    private final boolean hasProgram;
+
+    /** The processes of the program at the last tick, in case the model process dies first. Confined to the launcher. */
+    private final Map<Integer, ProcessHandle> descendants = new HashMap<>();
+
+    private volatile long descendantPeakBytes;
     private @Nullable Process process;
     private boolean killed;
 
@@ -26,10 +46,11 @@ final class ChildProcess {
         this.context = context;
         this.model = model;
         this.launchId = launchId;
+        hasProgram = model.getRuntime().equals("process");
     }
 
-    /** Both listeners run on the loop. {@code exitListener} gets a predicate for "the model process", exactly once. */
-    void startProcess(Priority priority, Runnable spawnListener, Consumer<String> exitListener) {
+    /** Both listeners run on the loop. */
+    void startProcess(Priority priority, Runnable spawnListener, ExitListener exitListener) {
         context.launcher().execute(() -> {
             Process child;
             try {
@@ -39,7 +60,8 @@ final class ChildProcess {
                         .redirectError(context.log().getRedirect())
                         .start();
             } catch (IOException | RuntimeException | OutOfMemoryError e) {
-                context.loop().execute(() -> exitListener.accept("cannot be started: " + e.getMessage()));
+                context.loop()
+                        .execute(() -> exitListener.onExit(null, "cannot start the model process: " + e.getMessage()));
                 return;
             }
             applyPriority(child, priority, priority == Priority.CRITICAL ? null : CpuRank.LOADING);
@@ -50,12 +72,45 @@ final class ChildProcess {
                 }
                 spawnListener.run();
             });
-            child.onExit().thenRunAsync(() -> exitListener.accept(describeExit(child.exitValue())), context.loop());
+            child.onExit()
+                    .thenRunAsync(this::removeRemains, context.launcher())
+                    .thenRunAsync(() -> reportExit(child.exitValue(), exitListener), context.loop());
         });
     }
 
-    private static String describeExit(int status) {
-        return status > 128 ? "was killed by signal " + (status - 128) : "exited with status " + status;
+    private void removeRemains() {
+        descendants.values().forEach(ProcessHandle::destroyForcibly);
+        Path directory = context.command().getWorkingDirectory().resolve(Long.toString(launchId));
+        if (Files.exists(directory)) {
+            // Thousands of files would delay the start of the next process.
+            Thread.ofPlatform().name("replica-cleanup").daemon().start(() -> {
+                try {
+                    FileTrees.deleteTree(directory);
+                } catch (IOException e) {
+                    LOG.warn("cannot delete {}: {}", directory, e.toString());
+                }
+            });
+        }
+    }
+
+    private void reportExit(int status, ExitListener listener) {
+        switch (status) {
+            case ModelProtocol.OUT_OF_MEMORY_STATUS ->
+                listener.onExit(
+                        ReplicaFailure.Kind.MEMORY_EXCEEDED,
+                        MemoryLimit.describeExcess("the program", model.getMemoryBytes()));
+            case ModelProtocol.STOPPED_STATUS ->
+                listener.onExit(ReplicaFailure.Kind.HUNG, "the program is stopped by a signal");
+            case ModelProtocol.ARTIFACT_CHANGED_STATUS ->
+                listener.onExit(null, "a file of the unpacked artifact was changed, added or removed");
+            default ->
+                listener.onExit(
+                        null,
+                        (hasProgram ? "the program " : "the model process ")
+                                + (status > 128
+                                        ? "was killed by signal " + (status - 128)
+                                        : "exited with status " + status));
+        }
     }
 
     boolean isSpawned() {
@@ -70,14 +125,30 @@ final class ChildProcess {
         return new ProcessThrottle(Objects.requireNonNull(process), context.isolation());
     }
 
-    /** Returns whether a signal or a debugger has stopped the process. */
-    boolean isStopped() {
-        try {
-            return process != null && ProcessSample.readSample(process.pid()).stopped();
-        } catch (IOException expected) {
-            // The process has exited, which the exit listener reports.
-            return false;
+    /** Returns the text of {@code /proc/PID/status}, which takes none of the process's sleeping locks, or nothing. */
+    String readStatus() {
+        return process == null || !process.isAlive() ? "" : ProcessTree.readFile(process.pid(), "status");
+    }
+
+    /** Returns the sum of the peak sizes of the program's processes at the previous call, and samples them again. */
+    long sampleDescendants() {
+        Process child = process;
+        if (hasProgram && child != null) {
+            context.launcher().execute(() -> {
+                List<Integer> pids = listDescendants(child);
+                descendants.values().removeIf(descendant -> !descendant.isAlive());
+                pids.forEach(pid -> descendants.computeIfAbsent(
+                        pid, key -> ProcessHandle.of(key).orElse(null)));
+                descendantPeakBytes = pids.stream()
+                        .mapToLong(pid -> ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmHWM"))
+                        .sum();
+            });
         }
+        return descendantPeakBytes;
+    }
+
+    private List<Integer> listDescendants(Process child) {
+        return hasProgram && child.isAlive() ? ProcessTree.listDescendants(child.pid()) : List.of();
     }
 
     void setPriority(Priority priority, CpuRank rank) {
@@ -86,17 +157,21 @@ final class ChildProcess {
     }
 
     private void applyPriority(Process child, Priority priority, @Nullable CpuRank rank) {
-        if (!child.isAlive()) {
-            return;
+        if (child.isAlive()) {
+            applyPriority(child.pid(), priority, rank);
+            listDescendants(child).forEach(pid -> applyPriority(pid, priority, rank));
         }
-        if (rank != null && !context.isolation().setProcessRank(child.pid(), rank) && rank == CpuRank.CRITICAL) {
+    }
+
+    private void applyPriority(long pid, Priority priority, @Nullable CpuRank rank) {
+        if (rank != null && !context.isolation().setProcessRank(pid, rank) && rank == CpuRank.CRITICAL) {
             LOG.warn(
                     "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
                             + " because the worker lacks CAP_SYS_NICE",
                     model.getName());
         }
         try {
-            MemoryLimit.setOomScore(child.pid(), priority);
+            MemoryLimit.setOomScore(pid, priority);
         } catch (IOException e) {
             LOG.debug("cannot set oom_score_adj of model {}", model.getName(), e);
         }
@@ -118,8 +193,22 @@ final class ChildProcess {
     /** Also applies to a process that is still being spawned. */
     void killProcess() {
         killed = true;
-        if (process != null) {
-            process.destroyForcibly();
+        Process child = process;
+        if (child == null) {
+            return;
         }
+        if (!hasProgram) {
+            child.destroyForcibly();
+            return;
+        }
+        // The model process then kills what was missed, and exits once all of it has.
+        context.launcher().execute(() -> {
+            List<Integer> pids = listDescendants(child);
+            pids.forEach(pid -> Linux.sendSignal(pid, Linux.SIGKILL));
+            if (pids.isEmpty()) {
+                child.destroyForcibly();
+            }
+        });
+        context.loop().schedule(ProcessLimits.DEFAULT.killTimeoutNanos(), child::destroyForcibly);
     }
 }

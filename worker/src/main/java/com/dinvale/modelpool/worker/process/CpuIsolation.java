@@ -1,15 +1,14 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.runtime.ThreadIds;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -171,17 +170,7 @@ public final class CpuIsolation {
         Linux.setAffinity(threadId, cpus);
     }
 
-    /** A new thread inherits from its creator, so the listing repeats until it shows no thread that is unvisited. */
     private static void visitThreads(long pid, IntConsumer visitor) {
-        Set<String> visited = new HashSet<>();
-        int previousCount;
-        do {
-            previousCount = visited.size();
-            for (String name : Objects.requireNonNullElse(new File("/proc/" + pid + "/task").list(), new String[0])) {
-                if (visited.add(name)) {
-                    visitor.accept(Integer.parseInt(name));
-                }
-            }
-        } while (visited.size() > previousCount);
+        ProcessTree.visitAll(() -> ProcessTree.listThreads(pid), visitor);
     }
 }

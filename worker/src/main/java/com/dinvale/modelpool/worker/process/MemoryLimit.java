@@ -3,6 +3,8 @@ package com.dinvale.modelpool.worker.process;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ModelProtocol;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,19 +26,22 @@ final class MemoryLimit {
     private final long pid;
     private final long memoryBytes;
     private final long baseBytes;
+    private final long baseResidentBytes;
     private long inputBytes;
 
     /** Limits a process that has not loaded yet. While it loads, it may hold one more copy of the artifact. */
-    MemoryLimit(long pid, long memoryBytes, long artifactBytes) throws IOException {
+    MemoryLimit(long pid, long memoryBytes, long artifactBytes) {
         this.pid = pid;
         this.memoryBytes = memoryBytes;
-        baseBytes = ProcessSample.readSample(pid).dataBytes();
+        String status = ProcessTree.readFile(pid, "status");
+        baseBytes = ProcessTree.parseBytes(status, "VmData");
+        baseResidentBytes = ProcessTree.parseBytes(status, "VmRSS");
         Linux.setDataLimit(pid, getLimitBytes() + artifactBytes);
     }
 
     /** Returns whether a model can fit whose artifact is resident in full. */
     static boolean fitsArtifact(long memoryBytes, long artifactBytes) {
-        return artifactBytes <= memoryBytes + LIMITS.runtimeHeadroomBytes();
+        return artifactBytes <= memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES;
     }
 
     static String describeExcess(String subject, long memoryBytes) {
@@ -60,9 +65,9 @@ final class MemoryLimit {
     }
 
     /** Removes the allowance for the load. Returns false if the loaded model exceeds its limit. */
-    boolean finishLoad() throws IOException {
+    boolean finishLoad() {
         Linux.setDataLimit(pid, getLimitBytes());
-        return ProcessSample.readSample(pid).dataBytes() <= getLimitBytes();
+        return ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmData") <= getLimitBytes();
     }
 
     /** Makes room for requests with {@code totalBytes} of inputs. It stays, because the allocator keeps freed memory. */
@@ -73,7 +78,12 @@ final class MemoryLimit {
         }
     }
 
+    /** Returns the most that has been resident beyond the runtime's own memory, from the process's {@code status}. */
+    long parsePeakBytes(String status) {
+        return ProcessTree.parseBytes(status, "VmHWM") - baseResidentBytes;
+    }
+
     private long getLimitBytes() {
-        return baseBytes + memoryBytes + LIMITS.runtimeHeadroomBytes() + LIMITS.requestCopyCount() * inputBytes;
+        return baseBytes + memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES + LIMITS.requestCopyCount() * inputBytes;
     }
 }

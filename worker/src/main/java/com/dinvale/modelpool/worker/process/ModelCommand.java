@@ -19,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The command line of a model process. */
 public final class ModelCommand {
-    /**
-     * The kernel kills the process when the worker dies, even if the process is stopped. A signal to the process group is
-     * meant for the worker, which drains first. Both programs replace themselves with the next.
-     */
-    private static final List<String> WRAPPERS =
-            List.of("setpriv", "--pdeathsig", "KILL", "/usr/bin/env", "--ignore-signal=TERM,INT");
-
     /** See journal/model-process-footprint.md and journal/start-permits.md for what each option gains. */
     private static final List<String> JVM_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -97,9 +90,9 @@ public final class ModelCommand {
         return cacheDirectory.resolve("model.aot");
     }
 
-    /** The process inherits nothing of the worker's environment or arguments. */
+    /** The process inherits nothing of the worker's arguments or environment, except {@code PATH} for a program. */
     ProcessBuilder createBuilder(ModelRuntime runtime, long memoryBytes, long launchId) {
-        List<String> command = new ArrayList<>(WRAPPERS);
+        List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
         command.addAll(memoryBytes < C2_MIN_MEMORY_BYTES ? C1_OPTIONS : C2_OPTIONS);
@@ -120,7 +113,20 @@ public final class ModelCommand {
         builder.environment().put("LC_ALL", "C.UTF-8");
         builder.environment().put("MALLOC_ARENA_MAX", "1");
         builder.environment().put("ORT_DISABLE_TELEMETRY", "1");
+        if (runtime == ModelRuntime.PROCESS) {
+            builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
+        }
         return builder;
+    }
+
+    /**
+     * The kernel kills the process when the worker dies, even if the process is stopped; one that has a program to kill is
+     * continued instead. A signal to the process group is meant for the worker, which drains first. Both wrappers replace
+     * themselves with the next.
+     */
+    private static List<String> listWrappers(ModelRuntime runtime) {
+        String deathSignal = runtime == ModelRuntime.PROCESS ? "CONT" : "KILL";
+        return List.of("setpriv", "--pdeathsig", deathSignal, "/usr/bin/env", "--ignore-signal=TERM,INT");
     }
 
     /** Lists only the jars that the runtime needs, because a JVM opens and checks each at its start. */

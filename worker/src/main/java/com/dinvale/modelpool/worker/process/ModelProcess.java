@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.ModelProtocol;
+import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.runtime.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes one replica's process from its start to its exit. Confined to the worker's loop. */
 public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelConnection.Listener {
     /** A closed connection usually means an exit, whose status is worth this wait. */
-    private static final long EXIT_STATUS_TIMEOUT_NANOS = 20_000_000;
+    private static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
 
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
 
@@ -82,8 +83,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public void startProcess() {
         state = State.STARTING;
-        child.startProcess(model.getPriority(), this::onSpawned, cause -> {
-            reportCrash(cause);
+        child.startProcess(model.getPriority(), this::onSpawned, (kind, message) -> {
+            reportFailure(kind == null ? getCrashKind() : kind, message);
             finishExit();
         });
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
@@ -152,7 +153,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             }
             memoryLimit = new MemoryLimit(child.getPid(), memoryBytes, artifactBytes);
         } catch (IOException e) {
-            reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot limit the model's memory: " + e.getMessage());
+            reportFailure(ReplicaFailure.Kind.LOAD_FAILED, "cannot read the artifact: " + e.getMessage());
             return;
         }
         ByteBuf request = Unpooled.buffer().writeLong(handOverNanos).writeLong(memoryBytes);
@@ -181,15 +182,16 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     private void onLoaded(ModelConnection connection, ByteBuf body) throws IOException {
         long warmUpNanos = body.readLong();
-        boolean usesTimer = body.readBoolean();
-        Signature signature = Signature.readFrom(new ByteBufInputStream(body));
+        ByteBufInputStream input = new ByteBufInputStream(body);
+        ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
+        Signature signature = Signature.readFrom(input);
         if (!Objects.requireNonNull(memoryLimit).finishLoad()) {
             reportExcessMemory();
             return;
         }
         state = State.READY;
         image.releaseImage();
-        runner = new RequestRunner(context, connection, threads, child.createThrottle(), memoryLimit, usesTimer);
+        runner = new RequestRunner(context, connection, threads, child.createThrottle(), memoryLimit, suspension);
         runner.setDeadlineNanos(model.getDeadlineNanos());
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
@@ -288,7 +290,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public void onDisconnected(ModelConnection connection) {
         if (connection.equals(control) || threads.stream().anyMatch(thread -> thread.connection.equals(connection))) {
-            context.loop().schedule(EXIT_STATUS_TIMEOUT_NANOS, () -> reportCrash("closed its connection"));
+            context.loop()
+                    .schedule(
+                            EXIT_STATUS_TIMEOUT_NANOS,
+                            () -> reportFailure(getCrashKind(), "the model process closed its connection"));
         }
     }
 
@@ -298,7 +303,12 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             stoppedTicks = 0;
             return;
         }
-        stoppedTicks = child.isStopped() ? stoppedTicks + 1 : 0;
+        String status = child.readStatus();
+        long programBytes = child.sampleDescendants();
+        if (state == State.READY && memoryLimit != null) {
+            events.onMemoryPeak(Math.max(programBytes, memoryLimit.parsePeakBytes(status)));
+        }
+        stoppedTicks = ProcessTree.isStopped(status) ? stoppedTicks + 1 : 0;
         String cause = runner == null ? null : runner.checkRequests();
         if (stoppedTicks >= LIMITS.stoppedTicks()) {
             cause = "the model process is stopped by a signal";
@@ -317,10 +327,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, MemoryLimit.describeExcess("the load", memoryBytes));
     }
 
-    private void reportCrash(String cause) {
-        reportFailure(
-                state == State.READY ? ReplicaFailure.Kind.CRASHED : ReplicaFailure.Kind.LOAD_FAILED,
-                "the model process " + cause);
+    private ReplicaFailure.Kind getCrashKind() {
+        return state == State.READY ? ReplicaFailure.Kind.CRASHED : ReplicaFailure.Kind.LOAD_FAILED;
     }
 
     private void reportFailure(ReplicaFailure.Kind kind, String message) {

@@ -19,13 +19,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 
 /** The model processes of one worker, and the Unix socket to which they connect. Confined to the worker's loop. */
 public final class ModelProcesses implements AutoCloseable {
@@ -50,7 +48,7 @@ public final class ModelProcesses implements AutoCloseable {
         this.isolation = isolation;
         Path directory = command.getWorkingDirectory();
         try {
-            deleteTree(directory);
+            FileTrees.deleteTree(directory);
             Files.createDirectories(directory.getParent());
             Files.createDirectory(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -66,16 +64,6 @@ public final class ModelProcesses implements AutoCloseable {
         watchdog = loop.scheduleRepeating(
                 ProcessLimits.DEFAULT.tickNanos(),
                 () -> List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::checkHealth));
-    }
-
-    static void deleteTree(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        }
     }
 
     private Channel listen(String socketPath) {

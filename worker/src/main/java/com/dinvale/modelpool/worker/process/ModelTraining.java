@@ -57,7 +57,7 @@ public final class ModelTraining implements ReplicaHost.Events {
                         ModelCommand.getCacheFile(cacheDirectory),
                         StandardCopyOption.ATOMIC_MOVE);
             } finally {
-                ModelProcesses.deleteTree(directory);
+                FileTrees.deleteTree(directory);
             }
         } catch (IOException e) {
             throw new OperationFailedException("cannot create the model cache in " + cacheDirectory + ": " + e, e);

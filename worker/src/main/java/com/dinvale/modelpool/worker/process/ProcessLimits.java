@@ -9,7 +9,7 @@ package com.dinvale.modelpool.worker.process;
  * @param newThreadTicks a process that cannot start a thread in this time is hung, even on a starved CPU
  * @param maxDetachedCount requests that ignore their cancellation keep their memory, so their number is bounded
  * @param detachedTicks and so is their age, by 1 to 2 times this, so that replicas are not all replaced at once
- * @param runtimeHeadroomBytes what the JVM may add to its size before the load: heap, compiled code and thread stacks
+ * @param killTimeoutNanos a process gets this long to reap the program that it has started
  * @param requestCopyCount a request exists as a frame, as tensors, as outputs and as a reply
  */
 record ProcessLimits(
@@ -19,7 +19,7 @@ record ProcessLimits(
         int newThreadTicks,
         int maxDetachedCount,
         int detachedTicks,
-        long runtimeHeadroomBytes,
+        long killTimeoutNanos,
         int requestCopyCount) {
-    static final ProcessLimits DEFAULT = new ProcessLimits(500_000_000, 3, 50_000_000, 20, 8, 600, 64 << 20, 4);
+    static final ProcessLimits DEFAULT = new ProcessLimits(500_000_000, 3, 50_000_000, 20, 8, 600, 5_000_000_000L, 4);
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.runtime.Linux;
+import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
 import java.util.BitSet;
 import java.util.List;
 
@@ -23,18 +24,17 @@ final class ProcessThrottle {
         return stopped;
     }
 
-    /** Applies the states of {@code threads}. With {@code ignoreSuspensions}, the process enforces those itself. */
-    void applyStates(List<RequestThread> threads, boolean ignoreSuspensions) {
+    void applyStates(List<RequestThread> threads, Suspension suspension) {
         BitSet heldSlots = new BitSet();
         boolean suspended = false;
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
-            suspended |= thread.state == RequestThread.State.SUSPENDED && !ignoreSuspensions;
+            suspended |= thread.state == RequestThread.State.SUSPENDED && suspension != Suspension.TIMER;
             if (thread.state == RequestThread.State.RUNNING) {
                 heldSlots.set(thread.slotIndex);
             }
         }
-        boolean stop = suspended && heldSlots.isEmpty();
+        boolean stop = suspended && heldSlots.isEmpty() && suspension == Suspension.SIGNAL;
         for (int index = 0; !stop && index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
             if (thread.state != RequestThread.State.DETACHED) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.dinvale.modelpool.runtime.ModelProtocol;
+import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
 import com.dinvale.modelpool.worker.process.RequestThread.State;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,7 +32,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final List<RequestThread> threads;
     private final ProcessThrottle throttle;
     private final MemoryLimit memoryLimit;
-    private final boolean usesTimer;
+    private final Suspension suspension;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private long deadlineNanos;
@@ -40,7 +41,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /**
      * @param threads one for each slot; this runner adds to and removes from the list
-     * @param usesTimer the requests only wait, so the process stops their timers and is never stopped itself
      */
     RequestRunner(
             ProcessContext context,
@@ -48,13 +48,13 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             List<RequestThread> threads,
             ProcessThrottle throttle,
             MemoryLimit memoryLimit,
-            boolean usesTimer) {
+            Suspension suspension) {
         this.context = context;
         this.control = control;
         this.threads = threads;
         this.throttle = throttle;
         this.memoryLimit = memoryLimit;
-        this.usesTimer = usesTimer;
+        this.suspension = suspension;
     }
 
     void setDeadlineNanos(long nanos) {
@@ -140,7 +140,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     }
 
     void applyStates() {
-        throttle.applyStates(threads, usesTimer);
+        throttle.applyStates(threads, suspension);
         if (throttle.isStopped() && !probes.isEmpty()) {
             List.copyOf(probes).forEach(probe -> context.loop().execute(probe::reply));
         }
@@ -267,7 +267,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         public void suspend() {
             thread.state = State.SUSPENDED;
             applyStates();
-            if (usesTimer) {
+            if (suspension != Suspension.SIGNAL) {
                 sendControlFrame(ModelProtocol.SUSPEND);
             }
         }
@@ -275,7 +275,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         @Override
         public void resume(int slotIndex) {
             setRunning(slotIndex);
-            if (usesTimer) {
+            if (suspension != Suspension.SIGNAL) {
                 sendControlFrame(ModelProtocol.RESUME);
             }
         }
@@ -304,6 +304,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             context.isolation().setAffinity(thread.threadId, new BitSet());
             context.affinityUpdater().run();
+            if (suspension == Suspension.DELEGATED) {
+                // The program cannot be demoted in part, so it runs only while its other requests hold slots.
+                sendControlFrame(ModelProtocol.SUSPEND);
+            }
             completion.complete(Completed.Status.MODEL_FAILED, "the request was cancelled", null);
             applyStates();
         }

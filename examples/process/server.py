@@ -1,0 +1,63 @@
+"""A model for the process runtime. It takes a JPEG and returns its mean red, green and blue. Needs Pillow."""
+
+import io
+import json
+import os
+import select
+import socketserver
+import threading
+from http.server import BaseHTTPRequestHandler
+
+from PIL import Image, ImageStat
+
+INPUT = {"name": "image", "datatype": "BYTES", "shape": [1]}
+OUTPUT = {"name": "color", "datatype": "FP32", "shape": [3]}
+# One answer serves for the server's metadata, the model's metadata and its readiness.
+METADATA = {"name": "model", "extensions": ["binary_tensor_data"], "inputs": [INPUT], "outputs": [OUTPUT]}
+
+
+def compute_color(jpeg: bytes) -> list[float]:
+    return list(ImageStat.Stat(Image.open(io.BytesIO(jpeg)).convert("RGB")).mean)
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def handle(self) -> None:
+        threading.Thread(target=self.exit_on_cancellation, daemon=True).start()
+        super().handle()
+
+    def exit_on_cancellation(self) -> None:
+        """The worker cancels a request by closing its half of the connection."""
+        poller = select.poll()
+        poller.register(self.connection, select.POLLRDHUP)
+        poller.poll()
+        os._exit(0)
+
+    def send_json(self, status: int, value: object) -> None:
+        body = json.dumps(value).encode()
+        self.wfile.write(b"HTTP/1.1 %d \r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+
+    def do_GET(self) -> None:
+        self.send_json(200, METADATA)
+
+    def do_POST(self) -> None:
+        # The worker has checked the input against METADATA. Its one element follows the JSON and a 4-byte length.
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        jpeg = body[int(self.headers["Inference-Header-Content-Length"]) + 4 :]
+        try:
+            self.send_json(200, {"outputs": [{**OUTPUT, "data": compute_color(jpeg)}]})
+        except OSError as error:
+            self.send_json(400, {"error": str(error)})
+
+
+class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
+    """Serves each connection, and so each slot, in a process of its own, which shares what was loaded before."""
+
+    max_children = 1 << 16
+    request_queue_size = 1024
+
+
+if __name__ == "__main__":
+    Image.init()
+    Server(os.environ["MODELPOOL_SOCKET"], Handler).serve_forever()

@@ -1,0 +1,168 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * A blocking HTTP/1.1 connection on a Unix socket, which the JDK's client cannot use. Bodies stay off the heap. Confined
+ * to one thread, except for {@link #shutdownOutput}.
+ */
+final class HttpConnection implements Closeable {
+    private static final int BUFFER_BYTES = 16 << 10;
+    private static final int MAX_HEADER_COUNT = 100;
+
+    /** JSON takes several bytes for each byte of a tensor. */
+    private static final int MAX_BODY_BYTES = 4 * ModelProtocol.MAX_BODY_BYTES;
+
+    private final SocketChannel socket;
+    private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES).flip();
+    private boolean reusable = true;
+    private boolean answered;
+
+    /** The names of the {@code headers} are in lower case. */
+    record Response(int status, Map<String, String> headers, ByteBuffer body) {}
+
+    HttpConnection(Path path) throws IOException {
+        socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+    }
+
+    boolean isReusable() {
+        return reusable;
+    }
+
+    /** Returns whether any byte of a response to the last request has arrived. */
+    boolean isAnswered() {
+        return answered;
+    }
+
+    /** Each of {@code headerLines} ends with CRLF. The response's body is in memory of {@code arena}. */
+    Response sendRequest(String methodAndPath, String headerLines, List<ByteBuffer> body, Arena arena)
+            throws IOException {
+        answered = false;
+        ByteBuffer[] parts = new ByteBuffer[body.size() + 1];
+        long remainingBytes = 0;
+        for (int index = 0; index < body.size(); index++) {
+            parts[index + 1] = body.get(index).duplicate();
+            remainingBytes += body.get(index).remaining();
+        }
+        parts[0] = ByteBuffer.wrap((methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n" + headerLines
+                        + "Content-Length: " + remainingBytes + "\r\n\r\n")
+                .getBytes(ISO_8859_1));
+        for (remainingBytes += parts[0].remaining(); remainingBytes > 0; ) {
+            remainingBytes -= socket.write(parts);
+        }
+        return readResponse(arena);
+    }
+
+    private Response readResponse(Arena arena) throws IOException {
+        String statusLine = readLine();
+        if (!statusLine.startsWith("HTTP/1.") || statusLine.length() < 12) {
+            throw new IOException("the response does not start with an HTTP status line");
+        }
+        Map<String, String> headers = readHeaders();
+        reusable = statusLine.startsWith("HTTP/1.1") && !"close".equalsIgnoreCase(headers.get("connection"));
+        NativeBuffer body = new NativeBuffer(arena);
+        String length = headers.get("content-length");
+        if ("chunked".equalsIgnoreCase(headers.get("transfer-encoding"))) {
+            for (long size = readChunkSize(); size > 0; size = readChunkSize()) {
+                readBody(body, size);
+                readLine();
+            }
+            readHeaders();
+        } else if (length != null) {
+            readBody(body, Long.parseLong(length));
+        } else {
+            reusable = false;
+            while (input.hasRemaining() || fillInput()) {
+                readBody(body, input.remaining());
+            }
+        }
+        return new Response(Integer.parseInt(statusLine, 9, 12, 10), headers, body.getContents());
+    }
+
+    private Map<String, String> readHeaders() throws IOException {
+        Map<String, String> headers = new HashMap<>();
+        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            int colon = line.indexOf(':');
+            if (colon < 0 || headers.size() == MAX_HEADER_COUNT) {
+                throw new IOException("the response has a malformed header, or more than " + MAX_HEADER_COUNT);
+            }
+            headers.put(
+                    line.substring(0, colon).toLowerCase(Locale.ROOT),
+                    line.substring(colon + 1).strip());
+        }
+        return headers;
+    }
+
+    private long readChunkSize() throws IOException {
+        return Long.parseLong(readLine().split(";", -1)[0].strip(), 16);
+    }
+
+    private void readBody(NativeBuffer body, long byteCount) throws IOException {
+        if (byteCount < 0 || byteCount > MAX_BODY_BYTES - body.getByteCount()) {
+            throw new InvalidInputException("the response to these inputs has more than " + MAX_BODY_BYTES + " bytes");
+        }
+        ByteBuffer target = body.appendBytes((int) byteCount);
+        int bufferedBytes = Math.min(input.remaining(), target.remaining());
+        target.put(input.array(), input.position(), bufferedBytes);
+        input.position(input.position() + bufferedBytes);
+        while (target.hasRemaining()) {
+            if (socket.read(target) < 0) {
+                throw new EOFException("the connection was closed within the response");
+            }
+        }
+    }
+
+    private String readLine() throws IOException {
+        while (true) {
+            byte[] bytes = input.array();
+            for (int start = input.position(), end = start; end < input.limit(); end++) {
+                if (bytes[end] == '\n') {
+                    input.position(end + 1);
+                    return new String(bytes, start, end - start, ISO_8859_1).strip();
+                }
+            }
+            if (input.remaining() == BUFFER_BYTES) {
+                throw new IOException("a line of the response has more than " + BUFFER_BYTES + " bytes");
+            }
+            if (!fillInput()) {
+                throw new EOFException("the connection was closed before the end of the response");
+            }
+        }
+    }
+
+    /** Returns false at the end of the stream. */
+    private boolean fillInput() throws IOException {
+        boolean open = socket.read(input.compact()) >= 0;
+        input.flip();
+        answered |= open;
+        return open;
+    }
+
+    /** Tells the server that nobody awaits the response, and still shows when it has finished. */
+    void shutdownOutput() {
+        try {
+            socket.shutdownOutput();
+        } catch (IOException expected) {
+            // The connection is closed already.
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,195 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
+import com.google.gson.stream.JsonWriter;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The client's side of the Open Inference Protocol's REST bodies, with or without its binary tensor extension. */
+final class InferenceMessages {
+    private InferenceMessages() {}
+
+    private static JsonReader openReader(ByteBuffer json) {
+        return new JsonReader(new InputStreamReader(NativeBuffer.openStream(json.duplicate()), UTF_8));
+    }
+
+    static JsonObject parseObject(ByteBuffer json) {
+        return JsonParser.parseReader(openReader(json)).getAsJsonObject();
+    }
+
+    /** Reads a model's metadata. An input without a {@code shape} accepts any. */
+    static Signature parseSignature(JsonObject metadata) {
+        JsonElement platform = metadata.get("platform");
+        return new Signature(
+                platform == null || platform.isJsonNull() ? "process" : platform.getAsString(),
+                parseEntries(metadata, "inputs"),
+                parseEntries(metadata, "outputs"));
+    }
+
+    private static List<Signature.Entry> parseEntries(JsonObject metadata, String key) {
+        List<Signature.Entry> entries = new ArrayList<>();
+        if (!metadata.has(key)) {
+            throw new InvalidInputException("the model's metadata has no " + key);
+        }
+        for (JsonElement element : metadata.getAsJsonArray(key)) {
+            JsonObject entry = element.getAsJsonObject();
+            if (!entry.has("name") || !entry.has("datatype")) {
+                throw new InvalidInputException(
+                        "the model's metadata lists " + entry + ", without a name or a datatype");
+            }
+            boolean ranked = entry.has("shape");
+            entries.add(new Signature.Entry(
+                    entry.get("name").getAsString(),
+                    DataType.parseName(entry.get("datatype").getAsString()),
+                    ranked
+                            ? entry.getAsJsonArray("shape").asList().stream()
+                                    .map(JsonElement::getAsLong)
+                                    .toList()
+                            : List.of(),
+                    ranked));
+        }
+        return entries;
+    }
+
+    /** Returns the JSON of a request and, if {@code binary}, the contents of the tensors after it. */
+    static List<ByteBuffer> encodeRequest(List<Tensor> inputs, boolean binary, Arena arena) throws IOException {
+        NativeBuffer json = new NativeBuffer(arena);
+        List<ByteBuffer> parts = new ArrayList<>();
+        try (JsonWriter writer = new JsonWriter(new OutputStreamWriter(json, UTF_8))) {
+            writer.beginObject().name("inputs").beginArray();
+            for (Tensor input : inputs) {
+                writer.beginObject().name("name").value(input.getName());
+                writer.name("datatype")
+                        .value(input.getDataType().name())
+                        .name("shape")
+                        .beginArray();
+                for (long dimension : input.getShape()) {
+                    writer.value(dimension);
+                }
+                writer.endArray();
+                if (binary) {
+                    writer.name("parameters")
+                            .beginObject()
+                            .name("binary_data_size")
+                            .value(input.getByteCount())
+                            .endObject();
+                    parts.add(input.getData());
+                } else {
+                    JsonElements.writeElements(writer.name("data"), input);
+                }
+                writer.endObject();
+            }
+            writer.endArray();
+            if (binary) {
+                writer.name("parameters")
+                        .beginObject()
+                        .name("binary_data_output")
+                        .value(true)
+                        .endObject();
+            }
+            writer.endObject();
+        }
+        parts.addFirst(json.getContents());
+        return parts;
+    }
+
+    /** The first {@code jsonBytes} of {@code body} are JSON. The tensors use memory of {@code body} and {@code arena}. */
+    static List<Tensor> decodeResponse(ByteBuffer body, int jsonBytes, Arena arena) throws IOException {
+        ByteBuffer json = body.slice(0, jsonBytes);
+        ByteBuffer binary = body.slice(jsonBytes, body.limit() - jsonBytes);
+        List<Output> outputs = new ArrayList<>();
+        readOutputs(json, (index, key, reader) -> {
+            if (index == outputs.size()) {
+                outputs.add(new Output());
+            }
+            outputs.get(index).readField(key, reader);
+        });
+        // The data of a tensor may precede its datatype, so it needs a pass of its own.
+        if (outputs.stream().anyMatch(output -> output.binaryBytes < 0)) {
+            readOutputs(json, (index, key, reader) -> {
+                Output output = outputs.get(index);
+                if (key.equals("data") && output.binaryBytes < 0) {
+                    output.data = JsonElements.readElements(reader, DataType.parseName(output.datatype), arena);
+                } else {
+                    reader.skipValue();
+                }
+            });
+        }
+        List<Tensor> tensors = new ArrayList<>();
+        for (Output output : outputs) {
+            if (output.binaryBytes >= 0) {
+                output.data = binary.slice(binary.position(), output.binaryBytes);
+                binary.position(binary.position() + output.binaryBytes);
+            }
+            tensors.add(new Tensor(output.name, DataType.parseName(output.datatype), output.shape, output.data));
+        }
+        return tensors;
+    }
+
+    private static void readOutputs(ByteBuffer json, FieldReader fieldReader) throws IOException {
+        JsonReader reader = openReader(json);
+        // Python writes NaN and Infinity, which are not JSON.
+        reader.setStrictness(Strictness.LENIENT);
+        for (reader.beginObject(); !reader.nextName().equals("outputs"); ) {
+            reader.skipValue();
+        }
+        reader.beginArray();
+        for (int index = 0; reader.hasNext(); index++) {
+            for (reader.beginObject(); reader.hasNext(); ) {
+                fieldReader.readField(index, reader.nextName(), reader);
+            }
+            reader.endObject();
+        }
+    }
+
+    private interface FieldReader {
+        void readField(int outputIndex, String key, JsonReader reader) throws IOException;
+    }
+
+    private static final class Output {
+        String name = "";
+        String datatype = "";
+        long[] shape = {};
+        int binaryBytes = -1;
+        ByteBuffer data = ByteBuffer.allocate(0);
+
+        void readField(String key, JsonReader reader) throws IOException {
+            switch (reader.peek() == JsonToken.NULL ? "" : key) {
+                case "name" -> name = reader.nextString();
+                case "datatype" -> datatype = reader.nextString();
+                case "binary_data_size" -> binaryBytes = reader.nextInt();
+                case "shape" -> {
+                    LongStream.Builder dimensions = LongStream.builder();
+                    for (reader.beginArray(); reader.hasNext(); ) {
+                        dimensions.add(reader.nextLong());
+                    }
+                    reader.endArray();
+                    shape = dimensions.build().toArray();
+                }
+                case "parameters" -> {
+                    for (reader.beginObject(); reader.hasNext(); ) {
+                        readField(reader.nextName().equals("binary_data_size") ? "binary_data_size" : "", reader);
+                    }
+                    reader.endObject();
+                }
+                default -> reader.skipValue();
+            }
+        }
+    }
+}

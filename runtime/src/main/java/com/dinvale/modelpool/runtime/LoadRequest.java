@@ -1,0 +1,10 @@
+package com.dinvale.modelpool.runtime;
+
+import java.nio.file.Path;
+
+/**
+ * What a runtime needs in order to load a model.
+ *
+ * @param directory for this replica's files, relative to the working directory; the worker deletes it after the exit
+ */
+record LoadRequest(Path artifact, long memoryBytes, int slotCount, Path directory) {}

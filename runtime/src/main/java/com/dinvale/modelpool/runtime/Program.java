@@ -1,0 +1,171 @@
+package com.dinvale.modelpool.runtime;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A model's own program and all that it starts. They get the CPUs of the slots that their requests hold, are stopped
+ * while every request is suspended, and end together with this process. Thread-safe.
+ *
+ * <p>They stay in the worker's process group, so that a signal to it reaches them. This process adopts their orphans, so
+ * none leaves the tree.
+ */
+final class Program {
+    private static final Duration TICK = Duration.ofMillis(100);
+    private static final long KILL_POLL_NANOS = 1_000_000;
+
+    /** A program that something else has stopped for this long is hung. */
+    private static final int MAX_STOPPED_TICKS = 15;
+
+    private final int pid = (int) ProcessHandle.current().pid();
+    private final int parentPid = Linux.getParentPid();
+    private final int controlThreadId = ThreadIds.getCurrent();
+    private final long limitBytes;
+    private final Process process;
+
+    /** Whether the request of each thread, by its id, holds a slot. */
+    private final Map<Integer, Boolean> requests = new HashMap<>();
+
+    private BitSet cpus = new BitSet();
+    private boolean stopped;
+
+    /** Must be called on the main thread, because the program dies with the thread that starts it. */
+    Program(
+            ProgramManifest manifest,
+            Path workingDirectory,
+            Path homeDirectory,
+            Path socket,
+            int slotCount,
+            long limitBytes)
+            throws IOException {
+        this.limitBytes = limitBytes;
+        Linux.adoptOrphans();
+        List<String> command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL", "--"));
+        command.addAll(manifest.command());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(workingDirectory.toFile())
+                .inheritIO()
+                .redirectInput(new File("/dev/null"));
+        Map<String, String> environment = builder.environment();
+        String home = Files.createDirectory(homeDirectory).toAbsolutePath().toString();
+        environment.putAll(
+                Map.of("HOME", home, "TMPDIR", home, "PYTHONDONTWRITEBYTECODE", "1", "PYTHONUNBUFFERED", "1"));
+        // A request has one slot, so more threads would only take turns.
+        environment.putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
+        environment.putAll(manifest.environment());
+        environment.put("MODELPOOL_SOCKET", socket.toString());
+        environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
+        process = builder.start();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killTree));
+        Thread.ofPlatform().name("program-monitor").daemon().start(this::monitorTree);
+    }
+
+    /** The request on thread {@code threadId} has begun, or has lost or regained its slot. */
+    synchronized void setRequestRunning(int threadId, boolean running) {
+        requests.put(threadId, running);
+        applyRequests();
+    }
+
+    synchronized void removeRequest(int threadId) {
+        requests.remove(threadId);
+        applyRequests();
+    }
+
+    /** The worker binds each request thread to the CPUs of its slot, and the program follows these threads. */
+    private void applyRequests() {
+        BitSet heldCpus = new BitSet();
+        requests.forEach((threadId, running) -> heldCpus.or(running ? Linux.getAffinity(threadId) : new BitSet()));
+        if (!heldCpus.isEmpty()) {
+            bindTree(heldCpus);
+        }
+        boolean stop = !requests.isEmpty() && heldCpus.isEmpty();
+        if (stop != stopped) {
+            stopped = stop;
+            sendSignal(stop ? Linux.SIGSTOP : Linux.SIGCONT);
+        }
+    }
+
+    private void bindTree(BitSet next) {
+        if (!next.equals(cpus)) {
+            cpus = next;
+            // What a thread starts during this one listing may keep the previous CPUs until the next change.
+            listProcesses().forEach(child -> ProcessTree.listThreads(child).forEach(id -> Linux.setAffinity(id, next)));
+        }
+    }
+
+    /** The kernel gives orphans to the first thread of this process. */
+    private List<Integer> listProcesses() {
+        return ProcessTree.listDescendantsOfThreads(pid, controlThreadId);
+    }
+
+    private void sendSignal(int signal) {
+        ProcessTree.visitAll(this::listProcesses, child -> Linux.sendSignal(child, signal));
+    }
+
+    private void monitorTree() {
+        for (int stoppedTicks = 0; ; exitIfProgramEnds(TICK)) {
+            if (Linux.getParentPid() != parentPid) {
+                System.exit(1);
+            }
+            List<Integer> pids = listProcesses();
+            pids.stream().filter(child -> child != process.pid()).forEach(Linux::reapChild);
+            // The first sum counts pages that forked processes share more than once. The second is slow to read.
+            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes
+                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes) {
+                System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
+            }
+            stoppedTicks = isStoppedByOthers() ? stoppedTicks + 1 : 0;
+            if (stoppedTicks > MAX_STOPPED_TICKS) {
+                System.exit(ModelProtocol.STOPPED_STATUS);
+            }
+            releaseIdleCpus();
+        }
+    }
+
+    private static long sumBytes(List<Integer> pids, String fileName, String firstField, String secondField) {
+        return pids.stream()
+                .map(child -> ProcessTree.readFile(child, fileName))
+                .mapToLong(text -> ProcessTree.parseBytes(text, firstField) + ProcessTree.parseBytes(text, secondField))
+                .sum();
+    }
+
+    private synchronized boolean isStoppedByOthers() {
+        return !stopped && ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"));
+    }
+
+    /** The slot of the last request may since have become another model's. */
+    private synchronized void releaseIdleCpus() {
+        if (requests.isEmpty()) {
+            bindTree(Linux.getAffinity(controlThreadId));
+        }
+    }
+
+    /** Waits for at most {@code timeout}. This process exits with the program's status. */
+    void exitIfProgramEnds(Duration timeout) {
+        try {
+            if (process.waitFor(timeout)) {
+                System.exit(process.exitValue());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns once the memory of the tree is free. */
+    private void killTree() {
+        for (List<Integer> pids = listProcesses(); !pids.isEmpty(); pids = listProcesses()) {
+            pids.forEach(child -> Linux.sendSignal(child, Linux.SIGKILL));
+            LockSupport.parkNanos(KILL_POLL_NANOS);
+            pids.forEach(Linux::reapChild);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.LockSupport;
+
+/** A model that its own {@link Program} serves, with the Open Inference Protocol over HTTP on a Unix socket. */
+final class ProgramModel implements Model {
+    private static final long READY_POLL_NANOS = 20_000_000;
+    private static final Duration EXIT_TIMEOUT = Duration.ofMillis(20);
+    private static final int MAX_ERROR_BYTES = 1000;
+    private static final String JSON_LENGTH_HEADER = "inference-header-content-length";
+
+    private final Path socket;
+    private final Program program;
+    private final String modelPath;
+    private final Signature signature;
+    private final boolean binary;
+    private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
+
+    /** Returns once the program is ready. The worker bounds that time. */
+    ProgramModel(Path manifestFile, LoadRequest request) throws IOException {
+        ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
+        // A socket's path is limited to 107 bytes, which a data directory may exceed.
+        socket = Path.of("/proc/" + ProcessHandle.current().pid() + "/cwd")
+                .resolve(request.directory())
+                .resolve("model.sock");
+        program = new Program(
+                manifest,
+                Objects.requireNonNull(manifestFile.getParent()),
+                request.directory().resolve("home"),
+                socket,
+                request.slotCount(),
+                request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
+        modelPath =
+                "/v2/models/" + URLEncoder.encode(manifest.modelName(), UTF_8).replace("+", "%20");
+        while (!isReady()) {
+            LockSupport.parkNanos(READY_POLL_NANOS);
+        }
+        JsonObject server = getObject("/v2");
+        binary = server.has("extensions")
+                && server.getAsJsonArray("extensions").contains(new JsonPrimitive("binary_tensor_data"));
+        signature = InferenceMessages.parseSignature(getObject(modelPath));
+    }
+
+    private boolean isReady() {
+        try (Arena arena = Arena.ofConfined();
+                HttpConnection connection = new HttpConnection(socket)) {
+            return connection
+                            .sendRequest("GET " + modelPath + "/ready", "", List.of(), arena)
+                            .status()
+                    == 200;
+        } catch (IOException expected) {
+            // The program does not listen yet.
+            return false;
+        }
+    }
+
+    private JsonObject getObject(String path) throws IOException {
+        try (Arena arena = Arena.ofConfined();
+                HttpConnection connection = new HttpConnection(socket)) {
+            HttpConnection.Response response = connection.sendRequest("GET " + path, "", List.of(), arena);
+            if (response.status() != 200) {
+                throw new InvalidInputException(
+                        "the program answers GET " + path + " with status " + response.status());
+            }
+            return InferenceMessages.parseObject(response.body());
+        } catch (JsonParseException | IllegalStateException e) {
+            throw new InvalidInputException("the program's answer to GET " + path + " is not a JSON object", e);
+        }
+    }
+
+    @Override
+    public Signature getSignature() {
+        return signature;
+    }
+
+    @Override
+    public ModelProtocol.Suspension getSuspension() {
+        return ModelProtocol.Suspension.DELEGATED;
+    }
+
+    @Override
+    public List<Tensor> createWarmUpInputs() {
+        return signature.createZeroInputs();
+    }
+
+    @Override
+    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
+        try (Arena arena = Arena.ofConfined()) {
+            List<ByteBuffer> body = InferenceMessages.encodeRequest(inputs, binary, arena);
+            HttpConnection.Response response;
+            control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
+            try {
+                response = sendInference(body, control, arena);
+            } finally {
+                control.setSuspensionHandler(null);
+                program.removeRequest(control.getThreadId());
+            }
+            sink.writeOutputs(decodeOutputs(response, arena));
+        } catch (IOException e) {
+            control.throwIfCancelled();
+            // The gateway must learn that this request was running when the program died.
+            program.exitIfProgramEnds(EXIT_TIMEOUT);
+            throw new OperationFailedException("the program has not answered: " + e.getMessage(), e);
+        }
+    }
+
+    /** A server may close an idle connection at any time, so an unanswered request on one is sent again. */
+    private HttpConnection.Response sendInference(List<ByteBuffer> body, RequestControl control, Arena arena)
+            throws IOException {
+        HttpConnection idle = idleConnections.poll();
+        if (idle != null) {
+            try {
+                return sendInference(idle, body, control, arena);
+            } catch (IOException e) {
+                if (idle.isAnswered()) {
+                    throw e;
+                }
+            }
+        }
+        control.throwIfCancelled();
+        return sendInference(new HttpConnection(socket), body, control, arena);
+    }
+
+    private HttpConnection.Response sendInference(
+            HttpConnection connection, List<ByteBuffer> body, RequestControl control, Arena arena) throws IOException {
+        String headerLines = binary
+                ? "Content-Type: application/octet-stream\r\nInference-Header-Content-Length: "
+                        + body.getFirst().remaining() + "\r\n"
+                : "Content-Type: application/json\r\n";
+        boolean reusable = false;
+        control.setCancelHandler(connection::shutdownOutput);
+        try {
+            control.throwIfCancelled();
+            HttpConnection.Response response =
+                    connection.sendRequest("POST " + modelPath + "/infer", headerLines, body, arena);
+            control.setCancelHandler(null);
+            control.throwIfCancelled();
+            reusable = connection.isReusable();
+            return response;
+        } finally {
+            control.setCancelHandler(null);
+            if (reusable) {
+                idleConnections.push(connection);
+            } else {
+                connection.close();
+            }
+        }
+    }
+
+    private static List<Tensor> decodeOutputs(HttpConnection.Response response, Arena arena) {
+        ByteBuffer body = response.body();
+        if (response.status() == 400 || response.status() == 422) {
+            throw new InvalidInputException("the model rejects the inputs: " + readError(body));
+        }
+        if (response.status() != 200) {
+            throw new OperationFailedException(
+                    "the program answers with status " + response.status() + ": " + readError(body));
+        }
+        try {
+            String jsonBytes = response.headers().get(JSON_LENGTH_HEADER);
+            return InferenceMessages.decodeResponse(
+                    body, jsonBytes == null ? body.limit() : Integer.parseInt(jsonBytes), arena);
+        } catch (IOException | RuntimeException e) {
+            throw new OperationFailedException(
+                    "the program's response is malformed: "
+                            + e.toString().lines().findFirst().orElse(""),
+                    e);
+        }
+    }
+
+    /** Returns the protocol's {@code error}, or else the start of the body. */
+    private static String readError(ByteBuffer body) {
+        ByteBuffer start = body.slice(0, Math.min(body.limit(), MAX_ERROR_BYTES));
+        try {
+            if (InferenceMessages.parseObject(start).get("error") instanceof JsonPrimitive error) {
+                return error.getAsString();
+            }
+        } catch (JsonParseException | IllegalStateException expected) {
+            // A framework may answer with plain text.
+        }
+        return UTF_8.decode(start).toString();
+    }
+}

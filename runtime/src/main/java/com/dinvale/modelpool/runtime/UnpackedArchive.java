@@ -1,0 +1,176 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+
+/**
+ * The files of a ZIP artifact, in a directory of their own. Only regular files and directories are created, so no name
+ * can lead outside. A directory cannot be sealed without privileges, so it is read-only and watched, and {@link
+ * #hasChanged} must be checked before every result.
+ */
+final class UnpackedArchive {
+    /** The index of this many entries fits the heap of a model process. */
+    static final int MAX_ENTRY_COUNT = 50_000;
+
+    /** The files may take this many times the model's memory on disk. */
+    static final int MAX_SIZE_FACTOR = 4;
+
+    private static final byte[] MAGIC = {'P', 'K', 3, 4};
+    private static final int BUFFER_BYTES = 64 << 10;
+    private static final Set<PosixFilePermission> READ_AND_EXECUTE = PosixFilePermissions.fromString("r-x------");
+
+    private final Path directory;
+    private final DirectoryWatch watch;
+
+    /** {@code directory} must not exist. */
+    UnpackedArchive(Path archive, Path directory, long memoryBytes) throws IOException {
+        this.directory = Files.createDirectory(directory.toAbsolutePath());
+        try (ZipFile zip = new ZipFile(archive.toFile())) {
+            checkLimits(zip, memoryBytes);
+            for (Iterator<? extends ZipEntry> entries = zip.stream().iterator(); entries.hasNext(); ) {
+                extractEntry(zip, entries.next());
+            }
+            watch = protectFiles();
+            checkContents(zip);
+        } catch (ZipException e) {
+            throw new InvalidInputException("the artifact is not a valid ZIP archive: " + e.getMessage(), e);
+        }
+    }
+
+    static boolean isArchive(Path artifact) throws IOException {
+        try (InputStream input = Files.newInputStream(artifact)) {
+            return Arrays.equals(input.readNBytes(MAGIC.length), MAGIC);
+        }
+    }
+
+    private static void checkLimits(ZipFile zip, long memoryBytes) {
+        if (zip.size() > MAX_ENTRY_COUNT) {
+            throw new InvalidInputException(
+                    "the archive has " + zip.size() + " entries; the limit is " + MAX_ENTRY_COUNT);
+        }
+        double totalBytes = zip.stream().mapToDouble(ZipEntry::getSize).sum();
+        if (totalBytes > MAX_SIZE_FACTOR * memoryBytes) {
+            throw new InvalidInputException("the archive unpacks to " + (long) totalBytes + " bytes; the limit is "
+                    + MAX_SIZE_FACTOR * memoryBytes + ", " + MAX_SIZE_FACTOR + " times the model's memory");
+        }
+    }
+
+    /** Some Windows tools separate names with backslashes. */
+    private static String getName(ZipEntry entry) {
+        return entry.getName().replace('\\', '/');
+    }
+
+    private static boolean isFile(ZipEntry entry) {
+        return !getName(entry).endsWith("/");
+    }
+
+    private Path resolveEntry(ZipEntry entry) {
+        Path path = directory.resolve(getName(entry)).normalize();
+        if (!path.startsWith(directory)) {
+            throw new InvalidInputException("the archive's entry '" + entry.getName() + "' lies outside its directory");
+        }
+        return path;
+    }
+
+    private void extractEntry(ZipFile zip, ZipEntry entry) throws IOException {
+        Path path = resolveEntry(entry);
+        try {
+            Files.createDirectories(isFile(entry) ? path.getParent() : path);
+            if (isFile(entry)) {
+                try (InputStream input = zip.getInputStream(entry);
+                        OutputStream output = Files.newOutputStream(path, CREATE_NEW)) {
+                    copyBytes(entry, input, output);
+                }
+            }
+        } catch (FileAlreadyExistsException e) {
+            throw new InvalidInputException("the archive's entry '" + entry.getName() + "' collides with another", e);
+        }
+    }
+
+    /** The limit was checked against the declared sizes, so no entry may exceed its own. */
+    private static void copyBytes(ZipEntry entry, InputStream input, OutputStream output) throws IOException {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        long remainingBytes = entry.getSize();
+        for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
+            remainingBytes -= byteCount;
+            if (remainingBytes < 0) {
+                throw new ZipException(
+                        "entry '" + entry.getName() + "' exceeds its size of " + entry.getSize() + " bytes");
+            }
+            output.write(buffer, 0, byteCount);
+        }
+    }
+
+    private DirectoryWatch protectFiles() throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
+                Files.setPosixFilePermissions(iterator.next(), READ_AND_EXECUTE);
+            }
+        }
+        return new DirectoryWatch(directory);
+    }
+
+    /** Finds what changed before the watch began. */
+    private void checkContents(ZipFile zip) throws IOException {
+        long fileCount = 0;
+        for (Iterator<? extends ZipEntry> entries =
+                        zip.stream().filter(UnpackedArchive::isFile).iterator();
+                entries.hasNext(); ) {
+            ZipEntry entry = entries.next();
+            fileCount++;
+            try (CheckedInputStream input =
+                    new CheckedInputStream(Files.newInputStream(resolveEntry(entry), NOFOLLOW_LINKS), new CRC32())) {
+                copyBytes(entry, input, OutputStream.nullOutputStream());
+                if (input.getChecksum().getValue() != entry.getCrc()) {
+                    throw new ZipException("entry '" + entry.getName() + "' does not match its checksum");
+                }
+            }
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            if (paths.filter(path -> !Files.isDirectory(path, NOFOLLOW_LINKS)).count() != fileCount) {
+                throw new OperationFailedException("a file was added to the unpacked artifact");
+            }
+        }
+    }
+
+    /** Returns the file called {@code name} at the top of the archive, or else in exactly one directory there. */
+    Path findFile(String name) throws IOException {
+        List<Path> matches;
+        try (Stream<Path> paths =
+                Files.find(directory, 2, (path, attributes) -> attributes.isRegularFile() && path.endsWith(name))) {
+            matches = paths.sorted(Comparator.comparingInt(Path::getNameCount)).toList();
+        }
+        if (matches.isEmpty()
+                || (matches.size() > 1 && !directory.equals(matches.getFirst().getParent()))) {
+            throw new InvalidInputException("the archive has " + matches.size() + " files called " + name
+                    + " at its top or in a directory there; expected 1");
+        }
+        return matches.getFirst();
+    }
+
+    boolean hasChanged() {
+        return watch.hasChanged();
+    }
+}

@@ -1,0 +1,292 @@
+package com.dinvale.modelpool.worker;
+
+import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.tensor.DataType;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.ProcessTree;
+import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Programs and archives. Needs {@code python3}. */
+class ProcessRuntimeTest {
+    private static final String MANIFEST = "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"%s]}";
+
+    @TempDir
+    Path directory;
+
+    private WorkerFixture worker;
+
+    @BeforeEach
+    void startWorker() throws IOException {
+        // The path is too long for a Unix socket address.
+        directory = Files.createDirectory(directory.resolve("d".repeat(120)));
+        worker = new WorkerFixture(directory, 1);
+    }
+
+    @AfterEach
+    void stopWorker() {
+        worker.close();
+        waitUntil("the unpacked files to be deleted", () -> !Files.exists(directory.resolve("run/1")));
+    }
+
+    /** {@code files} alternates between names and contents. */
+    private ModelPolicy.Builder createModel(Object... files) throws IOException {
+        Path archive = directory.resolve("model.zip");
+        try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+            for (int index = 0; index < files.length; index += 2) {
+                zip.putNextEntry(new ZipEntry((String) files[index]));
+                zip.write(
+                        files[index + 1] instanceof Path file
+                                ? Files.readAllBytes(file)
+                                : ((String) files[index + 1]).getBytes(UTF_8));
+            }
+        }
+        return WorkerFixture.createModel("model", archive)
+                .setRuntime("process")
+                .setPriority(Priority.BULK)
+                .setMemoryBytes(64 << 20);
+    }
+
+    /** The archive is as Windows tools write it: with a top directory, backslashes and a byte order mark. */
+    private void loadProgram(String arguments) throws IOException {
+        worker.loadModel(createModel(
+                "top\\modelpool.json",
+                "\uFEFF" + MANIFEST.formatted(arguments),
+                "top\\program.py",
+                Path.of("src/test/python/program.py"),
+                "top\\data\\weights",
+                "approved"));
+    }
+
+    private CompletableFuture<Reply> sendCommand(String command) {
+        return worker.sendRequest("model", Tensor.createBytes("BYTES", command.getBytes(UTF_8)));
+    }
+
+    private String runCommand(String command) {
+        Reply reply = sendCommand(command).join();
+        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
+        return UTF_8.decode(reply.outputs().getFirst().getData().position(Integer.BYTES))
+                .toString();
+    }
+
+    private List<ProcessHandle> waitForDescendants(String argument) {
+        ProcessHandle root = worker.listProcesses().getFirst();
+        waitUntil(
+                "a process with argument " + argument,
+                () -> root.descendants()
+                        .anyMatch(process -> process.info()
+                                .arguments()
+                                .map(List::of)
+                                .orElse(List.of())
+                                .contains(argument)));
+        return root.descendants().toList();
+    }
+
+    private static boolean isGone(ProcessHandle process) {
+        return !process.isAlive()
+                || ProcessTree.readFile(process.pid(), "status").contains("State:\tZ");
+    }
+
+    @Test
+    void passesEveryDatatypeThroughAProgramThatOnlySpeaksJson() throws IOException {
+        List<DataType> types = Stream.of(DataType.values())
+                .filter(type -> type != DataType.BF16)
+                .toList();
+        loadProgram(types.stream().map(type -> ", \"" + type + "\"").collect(Collectors.joining()));
+        List<Tensor> inputs = types.stream()
+                .map(type -> {
+                    if (type == DataType.BYTES) {
+                        return Tensor.createBytes("BYTES", "re\u00e7u \"\uD83E\uDDFE\"\n".getBytes(UTF_8));
+                    }
+                    byte[] data = new byte[6 * type.getElementBytes()];
+                    Arrays.fill(data, type.getElementBytes(), data.length, (byte) (type == DataType.BOOL ? 1 : 0xc1));
+                    return new Tensor(type.name(), type, new long[] {2, 3}, ByteBuffer.wrap(data));
+                })
+                .toList();
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(worker.sendRequest("model", inputs.toArray(Tensor[]::new))
+                            .join()
+                            .outputs())
+                    .zipSatisfy(inputs, (output, input) -> {
+                        assertThat(output.getDataType()).isEqualTo(input.getDataType());
+                        assertThat(output.getShape()).isEqualTo(input.getShape());
+                        assertThat(output.getData()).isEqualTo(input.getData());
+                    });
+        }
+    }
+
+    @Test
+    void reportsTheProgramsErrorsAndGivesItsChildrenTheModelsLimits() throws IOException {
+        loadProgram("");
+
+        assertThat(Stream.of("printf wrong; exit 2", "printf broken; exit 1")
+                        .map(command -> sendCommand(command).join().message().getCompleted()))
+                .satisfiesExactly(
+                        invalid -> assertThat(invalid.getStatus() + " " + invalid.getErrorMessage())
+                                .isEqualTo("INVALID_INPUT the model rejects the inputs: wrong"),
+                        failed -> assertThat(failed.getStatus() + " " + failed.getErrorMessage())
+                                .startsWith("MODEL_FAILED")
+                                .endsWith("status 500: broken"));
+        assertThat(runCommand("cat data/weights /proc/self/oom_score_adj; touch $TMPDIR/x"))
+                .isEqualTo("approved1000\n");
+        assertThat(runCommand("python3 -c 'bytearray(1 << 30)' 2>&1 | tail -1")).isEqualTo("MemoryError\n");
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void preemptionStopsTheWholeTreeAndEvictionKillsItsOrphans() throws IOException {
+        loadProgram("");
+        runCommand("(setsid sleep 1001 >/dev/null 2>&1 &)");
+        worker.loadModel(worker.createModel("standard", "{\"compute_ms\": 2000, \"compute\": \"wait\"}"));
+        Path trigger = directory.resolve("trigger");
+        new ProcessBuilder("mkfifo", trigger.toString()).start().onExit().join();
+        CompletableFuture<Reply> preempted = sendCommand("cat " + trigger);
+        waitUntil("the request to start", () -> listProgramProcesses().size() >= 3);
+
+        CompletableFuture<Reply> preempting = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
+        waitUntil(
+                "the tree to stop",
+                () -> listProgramProcesses().stream()
+                        .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"))));
+        preempting.join();
+        Files.writeString(trigger, "resumed");
+
+        assertThat(preempted.join().outputs()).hasSize(1);
+        List<ProcessHandle> processes = listProgramProcesses();
+        worker.evictModel("model");
+        waitUntil("the memory to be released", () -> worker.getReservedBytes() == 1 << 20);
+        assertThat(processes).hasSize(2).noneMatch(ProcessHandle::isAlive);
+        assertThat(worker.failures).isEmpty();
+    }
+
+    private List<ProcessHandle> listProgramProcesses() {
+        return worker.listProcesses().stream()
+                .flatMap(ProcessHandle::descendants)
+                .toList();
+    }
+
+    @Test
+    void programThatIgnoresACancellationLosesItsSlotAndKeepsServing() throws IOException {
+        loadProgram("");
+        Tensor input = Tensor.createBytes("BYTES", "sleep 1002".getBytes(UTF_8));
+
+        Reply reply = worker.sendRequest("model", Duration.ofMillis(500), input).join();
+
+        assertThat(reply.message().getRefused().getCause()).isEqualTo(Refused.Cause.EXPIRED);
+        waitUntil(
+                "the tree to stop",
+                () -> listProgramProcesses().stream()
+                        .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"))));
+        assertThat(runCommand("printf served")).isEqualTo("served");
+        assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void treeThatTogetherExceedsTheMemoryIsKilled() throws IOException {
+        loadProgram("");
+        String command = "python3 -c 'import time; data = b\"x\" * (50 << 20); time.sleep(100)' &";
+
+        Completed completed =
+                sendCommand(command.repeat(4) + "wait").join().message().getCompleted();
+
+        assertThat(completed.getCrashed()).isTrue();
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.MEMORY_EXCEEDED);
+    }
+
+    @Test
+    void treeDiesWithItsModelProcess() throws IOException {
+        loadProgram("");
+        sendCommand("sleep 1003");
+        List<ProcessHandle> processes = waitForDescendants("1003");
+        // The watchdog lists the tree before it reports the first peak.
+        waitUntil("a peak", () -> worker.getPeakMemoryBytes("model") > 0);
+        long endNanos = System.nanoTime() + 1_500_000_000;
+        waitUntil("three ticks of the watchdog", () -> System.nanoTime() - endNanos > 0);
+
+        worker.listProcesses().getFirst().destroyForcibly();
+
+        waitUntil("the tree to exit", () -> processes.stream().allMatch(ProcessRuntimeTest::isGone));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"printf changed >data/weights", "rm data/weights", "touch json.py", "mv data other"})
+    void changedFileGivesNoResult(String change) throws IOException {
+        loadProgram("");
+
+        Reply reply = sendCommand("chmod -R u+w .; " + change + "; true").join();
+
+        assertThat(reply.message().getCompleted().getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(worker.waitForFailure().getMessage()).contains("unpacked artifact was changed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "../../escaped|x|lies outside its directory",
+                "a/../../escaped|x|lies outside its directory",
+                "/escaped|x|lies outside its directory",
+                "./file|x|collides with another",
+                "file/child|x|collides with another",
+                "other|x|has 0 files called modelpool.json",
+                "modelpool.json|[]|is malformed",
+                "modelpool.json|{\"protocol_version\": 2}|has protocol_version 2; expected 1",
+                "modelpool.json|{\"protocol_version\": 1, \"cmd\": []}|unknown key 'cmd'",
+                "modelpool.json|{\"protocol_version\": 1, \"command\": [\"./file\"]}|the program exited with status 7"
+            })
+    void reportsWhatIsWrongWithAnArchive(String name, String content, String cause) throws IOException {
+        worker.startLoad(createModel("file", "#!/bin/sh\nexit 7\n", name, content));
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.LOAD_FAILED);
+        assertThat(worker.waitForFailure().getMessage()).contains(cause);
+        assertThat(List.of(directory.resolve("run/escaped"), Path.of("/escaped")))
+                .noneMatch(Files::exists);
+    }
+
+    @Test
+    void refusesAnArchiveThatUnpacksToMoreThanFourTimesTheMemory() throws IOException {
+        worker.startLoad(createModel("zeros", "0".repeat(5 << 20)).setMemoryBytes(1 << 20));
+
+        assertThat(worker.waitForFailure().getMessage()).contains("unpacks to 5242880 bytes; the limit is 4194304");
+    }
+
+    @Test
+    void onnxModelReadsItsWeightsFromItsArchive() throws IOException {
+        Path graph = OnnxModels.writeScale(directory.resolve("graph"), "weights.bin");
+        // Little-endian, these four bytes are a float.
+        worker.loadModel(createModel("model.onnx", graph, "weights.bin", "abcd").setRuntime("onnx"));
+        ByteBuffer one = ByteBuffer.wrap(new byte[] {0, 0, (byte) 0x80, 0x3f});
+
+        Reply reply = worker.sendRequest("model", new Tensor("x", DataType.FP32, new long[] {1}, one))
+                .join();
+
+        assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString()).isEqualTo("abcd");
+    }
+}
