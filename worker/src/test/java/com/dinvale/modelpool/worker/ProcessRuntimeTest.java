@@ -35,8 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs and archives. Needs {@code python3}. */
 class ProcessRuntimeTest {
-    private static final String MANIFEST = "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"%s]}";
-
     @TempDir
     Path directory;
 
@@ -77,7 +75,7 @@ class ProcessRuntimeTest {
     private void loadProgram(String arguments) throws IOException {
         worker.loadModel(createModel(
                 "top\\modelpool.json",
-                "\uFEFF" + MANIFEST.formatted(arguments),
+                "\uFEFF{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"%s]}".formatted(arguments),
                 "top\\program.py",
                 Path.of("src/test/python/program.py"),
                 "top\\data\\weights",
@@ -287,6 +285,7 @@ class ProcessRuntimeTest {
         Reply reply = worker.sendRequest("model", new Tensor("x", DataType.FP32, new long[] {1}, one))
                 .join();
 
-        assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString()).isEqualTo("abcd");
+        assertThat(UTF_8.decode(reply.outputs().getFirst().getData()).toString())
+                .isEqualTo("abcd");
     }
 }

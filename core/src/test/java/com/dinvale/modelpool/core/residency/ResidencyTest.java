@@ -35,6 +35,22 @@ class ResidencyTest {
     }
 
     @Test
+    void rejectsAProgramUnlessTheOperatorAllowsIt() {
+        FakeWorker worker = new FakeWorker(1, 1, 1);
+        worker.approveModel("standard");
+
+        worker.applyAssignment(
+                List.of(),
+                FakeWorker.createDesired("standard", ReplicaClass.PINNED, 0, 0).toBuilder()
+                        .setRuntime("process")
+                        .setMemoryBytes(1)
+                        .build());
+
+        assertThat(worker.failures.getFirst().getMessage()).contains("--allow-process-runtime");
+        assertThat(worker.processes).isEmpty();
+    }
+
+    @Test
     void appliesADifferenceThatAGatewayOfThePreviousReleaseRelays() {
         fillWorker();
         long revision = worker.core.getPolicy().getRevision();
