@@ -82,3 +82,39 @@ instead of 0.79%, about half of it from the limit on the reply timeout. With a c
 In dense `month-end`, cut off at 28 s on a host that supplies new memory slowly, the first two changes gave worst seconds of 113, 119 and 75 ms, and c9dcdf0's code 85 and 74 ms. The stolen
 time varied, so these show no clear gain. At c3a1178, 9 of 15 dense runs missed a goal, 8 of them while the hypervisor withheld cores, and one `retry-storm` with 15 cores withheld
 violated P2, P3 and P6 (`docs/performance.md` lists them). The old code did not run beside them, so they do not show whether the probes cost anything on a starved machine.
+
+## One rule, on the attempt's progress
+
+The probes above showed that a process was alive, but the measured timeout still hedged any request beyond the 99th percentile. An input that
+never ends was therefore sent to six replicas. A probe now names the attempt, and the reply gives the CPU time that it has received. One rule replaces the three timeouts for
+results: from the time when the result is due, probe every half service time, and hedge if a probe goes unanswered or the attempt has lost more time than it has computed. That
+ratio is where finishing here takes as long as starting again. Other than critical models must also have lost a third of their deadline.
+
+CPU time is converted with the digest's mean ratio of service time to CPU time, so a model with four threads, or one that sleeps, is judged against itself.
+
+| Virtual time, production router and slots | Without | With |
+|---|---|---|
+| Credit for CPU time. Hedges in 10 s when 30% of the requests take 120 ms instead of 15 | 1,743 of about 4,000 requests | Under 1% |
+| Hedging on lost time. A tenth of the workers gets a tenth of its CPU: in time | 99.80% | 100% |
+| Cancelling older attempts. Slots held by one request whose process answers no probe | 5 | 2 |
+| Limit on overruns. Ten endless requests at once on ten slots | Other requests fail | None fails; the slowest takes 144 ms |
+| Quarantine. Replicas crashed by one input that a client sends ten times | 20 (two each time, by construction) | 2 |
+
+The limit on overruns applies only while other requests expect a wait of more than a service time. Without that condition it ended long requests in an idle pool. The quarantine is per gateway and
+keyed by size and CRC-32C; the checksum is computed only for inputs of a quarantined size.
+
+### Requests that wait behind a long one
+
+My first version counted all time since the expected start as lost. A request that had waited behind a long one and was now running well was hedged for a wait that had ended. Now a running attempt is judged by its
+time on the slot. An attempt that still waits is hedged, which turned out to be the useful part. Share of 30,000 requests that missed 180 ms, four gateways, one slot per worker:
+
+| Option | 650/s on 30 slots, 15% take 120 ms | 3,000/s on 139 | 100/s on 7, 30% take 100 ms | 300/s on 15, half take 60 ms |
+|---|---|---|---|---|
+| 0.2.1 | 2.38% | 1.53% | 1.55% | 0.11% |
+| **Hedge, and keep the waiting attempt** | 1.24% | 0.16% | 1.55% | 0.18% |
+| Cancel the waiting attempt at once | 2.57% | 1.13% | 1.48% | 0.20% |
+| Cancel it when the hedge starts | 1.63% | 0.63% | 1.07% | 0.18% |
+| That, and check a quarter of a service time after the expected start | 0.95% | 0.03% | 1.40% | 4.10% |
+| Wait at the gateway instead of a worker when service times vary | 7.00% | 1.06% | 5.23% | 0.91% |
+
+I expected waiting at the gateway to win, as a central queue would. But a gateway hears only of the slots that it has used itself, so it made four small queues. These pools are 90 to 95% busy; with one more slot, the first and third miss 0.66% and 0.40%.

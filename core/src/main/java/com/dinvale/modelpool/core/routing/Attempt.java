@@ -117,7 +117,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         // Where probes are frequent, a false alarm in each of them would add up.
         long marginNanos = Math.min(
                 replica.health.peers.serviceTime.getExcessNanos() + computedNanos,
-                model.getPolicy().getDeadlineNanos() / 32);
+                model.getPolicy().getDeadlineNanos() / THRESHOLDS.probeMarginDivisor());
         setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onSilence);
     }
 

@@ -316,7 +316,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         if (route.isWaiting(this) && !route.replicas.hasReplica("")) {
-            route.loads.onWaitExpired();
+            route.loads.onWaitExpired(timeoutNanos);
         }
         attempts.forEach(Attempt::recordTimeout);
         failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos));

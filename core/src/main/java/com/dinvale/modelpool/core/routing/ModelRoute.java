@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Reason;
@@ -47,6 +48,8 @@ final class ModelRoute<P> {
     private final Map<Replica, WorkerSession<P>> sessions = new HashMap<>();
     private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
     private final Set<Call<P>> overrunningCalls = new HashSet<>();
+    private final DemandReporter demand;
+    private long earlyReportNanos;
     private boolean pollScheduled;
     private boolean lacksCapacity;
 
@@ -62,6 +65,8 @@ final class ModelRoute<P> {
     ModelRoute(Shared<P> shared, ModelPolicy policy) {
         Scheduler scheduler = shared.context.scheduler;
         host = shared.host;
+        demand = shared.demand;
+        earlyReportNanos = scheduler.getNanos() - SECOND;
         hedging = shared.hedging;
         model = new ModelContext(shared.context, policy, waitingCalls::size);
         statistics = new ModelStatistics(model, shared.demand::markActive);
@@ -135,6 +140,17 @@ final class ModelRoute<P> {
         if (!replicas.hasReplica("")) {
             String detail = "has no ready replica; " + loads.describeBlock(model.gateway.scheduler.getNanos());
             List.copyOf(waitingCalls).forEach(call -> call.onLoadBlocked(cause, detail));
+        }
+    }
+
+    /** The leader hears at once of a model that needs a load, but not again and again. */
+    void recordOffer() {
+        statistics.recordOffer();
+        if (!replicas.hasReplica("")
+                && !loads.isLoading()
+                && model.gateway.scheduler.getNanos() - earlyReportNanos >= SECOND) {
+            earlyReportNanos = model.gateway.scheduler.getNanos();
+            demand.scheduleEarlyReport();
         }
     }
 

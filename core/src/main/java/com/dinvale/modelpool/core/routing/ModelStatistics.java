@@ -106,10 +106,9 @@ public final class ModelStatistics {
         return ejectionCount;
     }
 
-    /** Returns whether this is the first request of the interval. */
-    boolean recordOffer() {
+    void recordOffer() {
         ModelDemand.Builder current = markActive();
-        return current.setOfferedCount(current.getOfferedCount() + 1).getOfferedCount() == 1;
+        current.setOfferedCount(current.getOfferedCount() + 1);
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -57,13 +57,7 @@ public final class Router<P> {
             }
             caller.onFailure(failure, CallTrace.NONE);
         } else if (route != null) {
-            if (route.statistics.recordOffer()
-                    && !route.replicas.hasReplica("")
-                    && !route.loads.isLoading()
-                    && route.model.getWaitingCount() == 0
-                    && route.loads.describeBlock(context.scheduler.getNanos()) == null) {
-                shared.demand().scheduleEarlyReport();
-            }
+            route.recordOffer();
             Call<P> call = new Call<>(route, caller, digest);
             return call.acquireToken() ? call : null;
         }

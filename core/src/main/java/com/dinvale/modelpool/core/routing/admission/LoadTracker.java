@@ -19,6 +19,7 @@ public final class LoadTracker {
     private long addingUntilNanos;
     private @Nullable String blockCause;
     private long blockEndNanos;
+    private long stalledUntilNanos;
     private int loadingCount;
     private long loadingSinceNanos;
     private long shortestLoadNanos;
@@ -28,6 +29,7 @@ public final class LoadTracker {
         this.scheduler = scheduler;
         this.pool = pool;
         addingUntilNanos = scheduler.getNanos();
+        stalledUntilNanos = addingUntilNanos;
     }
 
     public boolean isLoading() {
@@ -57,17 +59,19 @@ public final class LoadTracker {
         };
     }
 
-    /** A request has waited for its whole deadline, as when no leader runs, so later ones are refused for a while. */
-    public void onWaitExpired() {
-        if (!isLoading()) {
-            blockEndNanos = scheduler.getNanos() + BLOCK_EXPIRY_NANOS;
-            blockCause = "no load began while an earlier request waited";
-        }
+    /** A request has waited for its whole deadline, as when no leader runs, so later ones are refused until a load begins, or for a while. */
+    public void onWaitExpired(long waitedNanos) {
+        stalledUntilNanos = scheduler.getNanos() + Math.max(SECOND, 2 * waitedNanos);
     }
 
     /** Returns why no replica will be ready soon, or null if one may. */
     public @Nullable String describeBlock(long nowNanos) {
-        return blockEndNanos - nowNanos > 0 ? blockCause : null;
+        if (blockCause != null && blockEndNanos - nowNanos > 0) {
+            return blockCause;
+        }
+        return !isLoading() && stalledUntilNanos - nowNanos > 0
+                ? "no load began while an earlier request waited"
+                : null;
     }
 
     public void recordLoadTime(long nanos) {

@@ -122,7 +122,7 @@ public final class ReplicaHealth {
             long sentNanos = model.gateway.scheduler.getNanos();
             listener.sendProbe();
             probeTimer = model.gateway.scheduleTimeout(
-                    THRESHOLDS.reportIntervalNanos() / 2 + model.getReplyTimeoutNanos(),
+                    THRESHOLDS.minProbeTimeoutNanos() + model.getReplyTimeoutNanos(),
                     () -> listener.onProbeOverdue(sentNanos));
         }
     }

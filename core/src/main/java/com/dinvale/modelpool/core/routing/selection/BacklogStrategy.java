@@ -12,15 +12,13 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queues an attempt where the backlog of all gateways is least, for models that run on shared slots.
+ * For models that run on shared slots: starts an attempt on an idle slot, or queues it where the backlog is least.
  *
  * <p>Every reply reports the worker's backlog, so a gateway knows most about the replicas that answered it last. It
  * prefers those that reported an idle slot, then those with room in a shallow queue, and samples the others. Each
  * gateway thus refills the slots that it has just vacated, and the gateways divide the pool without communicating.
  */
 final class BacklogStrategy implements DispatchStrategy {
-    private static final int MAX_REFUSALS = 3;
-
     private final ModelContext model;
     private final IndexedSet<Replica> replicas = new IndexedSet<>();
     private final IndexedSet<Replica> reservedReplicas = new IndexedSet<>();
@@ -68,7 +66,7 @@ final class BacklogStrategy implements DispatchStrategy {
         if (best != null
                 && best.isIdle()
                 && model.getPolicy().getPriority() != Priority.BULK
-                && criteria.getRefusalCount() < MAX_REFUSALS) {
+                && criteria.getRefusalCount() < THRESHOLDS.maxStandardRefusals()) {
             return new Target(
                     best.replica(), DispatchMode.START_ANY, 0, 0, 2 * model.gateway.roundTrip.getMeanNanos(), 0);
         }

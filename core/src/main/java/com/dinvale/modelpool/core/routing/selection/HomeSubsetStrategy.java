@@ -90,7 +90,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
             insertSlot(foreignSlots.first(), nowNanos, nowNanos);
         }
         long roundTripNanos = gateway.roundTrip.getMeanNanos();
-        boolean searching = criteria.getRefusalCount() < THRESHOLDS.minPoolCount();
+        boolean searching = criteria.getRefusalCount() < THRESHOLDS.maxCriticalRefusals();
         Slot idle = findAccepted(idleSlots, criteria, nowNanos);
         if (idle != null && idle.tier == HOME_TIER && !idle.replica.health.isSuspect() && searching) {
             return createTarget(idle, 0, roundTripNanos);
@@ -103,7 +103,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         }
         if (queued == null || queued.replica().health.isSuspect()) {
             return createTarget(
-                    idle, 0, roundTripNanos << Math.min(criteria.getRefusalCount(), THRESHOLDS.minPoolCount()));
+                    idle, 0, roundTripNanos << Math.min(criteria.getRefusalCount(), THRESHOLDS.maxCriticalRefusals()));
         }
         // Finding an idle slot takes 1 / (1 - refusalRate) tries, of which the last is not wasted.
         double refusalRate = Math.min(idle.refusalRate, 0.9);

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.routing.state;
 
 /**
- * Every tuned value of routing. journal/routing-heuristics.md has the gain and the test of each rule that uses one.
+ * The tuned values of routing. journal/routing-heuristics.md has the gain and the test of each rule that uses one.
  *
  * @param clockPeriodNanos the period of the pause-aware clock; the shortest timeout spans about two
  * @param transferNanosPerByte the time allowed for sending inputs, so that a large request does not look lost
@@ -9,6 +9,8 @@ package com.dinvale.modelpool.core.routing.state;
  * @param criticalReplyDivisor a critical model's reply timeout is at most its deadline over this, to leave time for a hedge
  * @param toleranceDivisor other models hedge after losing their deadline over this; shorter delays are not worth the load
  * @param maxDetectionNanos the most that those models add to a timeout, so that a dead worker is still noticed
+ * @param probeMarginDivisor a progress probe may take the deadline over this longer, as it competes with the request
+ * @param minProbeTimeoutNanos added to the reply timeout before a suspect replica is reported to the leader
  * @param probeIntervalNanos between probes of a replica that has failed one
  * @param silenceTimeoutNanos a link without a reply for this long is closed; dialing again beats TCP's backoff
  * @param idleProbeNanosPerWorker an idle link's probe interval per worker, which bounds a gateway's probe rate
@@ -26,8 +28,10 @@ package com.dinvale.modelpool.core.routing.state;
  * @param maxInputBytes the same for their inputs
  * @param maxWaitShare the part of a request's slack that its expected wait may take; the rest covers estimation errors
  * @param minOverloadNanos the shortest backlog that counts as a sustained overload instead of a burst
- * @param sampleCount replicas or slots that a selection compares, which makes its cost independent of the pool's size
- * @param minPoolCount the fewest queue positions of a model, or replicas of a subset, that chance alone rarely fills
+ * @param maxCriticalRefusals refusals after which a critical request settles for the shortest known wait
+ * @param maxStandardRefusals the same for a standard request; six gained nothing
+ * @param sampleCount replicas that a selection compares, which makes its cost independent of the pool's size
+ * @param minPoolCount the fewest queue positions, subset replicas or scanned candidates that chance rarely exhausts
  * @param gatewaysPerWorker gateways that use a worker under even load; more would all route on stale backlogs
  * @param backlogLifetimeServices service times for which another gateway is assumed to keep refilling a slot
  * @param pollNanos between dispatches of waiting requests that no reply has triggered
@@ -41,6 +45,8 @@ public record RoutingThresholds(
         int criticalReplyDivisor,
         int toleranceDivisor,
         long maxDetectionNanos,
+        int probeMarginDivisor,
+        long minProbeTimeoutNanos,
         long probeIntervalNanos,
         long silenceTimeoutNanos,
         long idleProbeNanosPerWorker,
@@ -58,6 +64,8 @@ public record RoutingThresholds(
         long maxInputBytes,
         double maxWaitShare,
         long minOverloadNanos,
+        int maxCriticalRefusals,
+        int maxStandardRefusals,
         int sampleCount,
         int minPoolCount,
         int gatewaysPerWorker,
@@ -75,6 +83,8 @@ public record RoutingThresholds(
             /* criticalReplyDivisor= */ 8,
             /* toleranceDivisor= */ 3,
             /* maxDetectionNanos= */ 250 * MILLISECOND,
+            /* probeMarginDivisor= */ 32,
+            /* minProbeTimeoutNanos= */ 25 * MILLISECOND,
             /* probeIntervalNanos= */ 500 * MILLISECOND,
             /* silenceTimeoutNanos= */ 2 * SECOND,
             /* idleProbeNanosPerWorker= */ 10 * MILLISECOND,
@@ -92,6 +102,8 @@ public record RoutingThresholds(
             /* maxInputBytes= */ 256L << 20,
             /* maxWaitShare= */ 0.75,
             /* minOverloadNanos= */ 250 * MILLISECOND,
+            /* maxCriticalRefusals= */ 24,
+            /* maxStandardRefusals= */ 3,
             /* sampleCount= */ 8,
             /* minPoolCount= */ 32,
             /* gatewaysPerWorker= */ 4,

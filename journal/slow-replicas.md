@@ -1,0 +1,34 @@
+# Steering away from slow replicas
+
+## Problem
+
+Two slow workers of 20 made 2% of the receipts miss for as long as they were slow. They answered probes, any success reinstated them, and a gateway kept one service time per model.
+Hedging on CPU time (`hedging.md`) saves each request, but at 61 ms, and a tenth of the requests then sets the p99. It also cannot see a processor that is itself slow.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A moving average of each replica's service time | Not built. A gateway sees about five results per replica and second, so it is either slow to react or fooled by a few large requests |
+| Slow after two late results | Built as the test below with a fixed rate. With log-normal service times (sigma 0.4), healthy replicas were slow so often that 9% of the requests were hedged |
+| **A cumulative-sum test against the peers' own rate of late results** | Chosen. Two or three late results suffice when service times are constant, and about eight when 30% are late anyway. Under 0.5% are hedged in the log-normal case |
+| Eject a slow replica | Not built. A saturated model would lose the half speed that it still has |
+| **Rank it last, by one service time** | Chosen. A saturated bulk model with a fifth of its workers at half speed serves 720/s of 720 |
+
+An execution is late beyond 1.25 mean service times, or when it is hedged for silence or lost time. Peers are the replicas of the same digest, so a slower canary is not avoided.
+
+After 1 to 2 s the replica gets traffic again, on trial. Each trial costs a slow request, so the interval doubles up to 32 s, and a replica on trial is hedged as soon as its result is due.
+
+## Measurements
+
+Virtual time (`SlowReplicaTest`): 80 replicas, four gateways, 1,500 requests/s of 30 ms, eight workers slow for 20 s. The p99 is that of the four seconds from 2 s after the slowdown.
+
+| The slow workers | Without the test: p99 | With it: p99, in time |
+|---|---|---|
+| Get 1/2, 1/3 or 1/10 of their CPU | 60, 61, 61 ms | 30.3 ms, 100% |
+| Are stopped for 27 of every 40 ms | 55 ms | 30.3 ms, 100% |
+| Have processors 2 or 3 times slower | 60, 90 ms | 30.3 ms, 100% |
+| Have processors 10 times slower | 2.9% missed | 30.3 ms, 99.96% |
+
+The last row misses 99.99%. Until a replica has been late twice, its requests look exactly like long ones, and those 12 requests are lost. From 2 s on, none is. Without hedges on trial, 0.11% are lost from then on.
+Without the doubling, the 99.8th percentile stays at 61 ms.
