@@ -59,6 +59,21 @@ public final class DescribeCommand extends AdminCommand {
                 "loading_refusal_rate",
                 "fallback_rate"));
         lines.add(formatLine("Slots", "%s required, %s supplied", traffic, "required_slots", "supplied_slots"));
+        JsonNode service = model.path("service_time");
+        if (service.isObject()) {
+            lines.add(formatLine(
+                    "Service",
+                    "p50 %s, p90 %s, p99 %s, maximum %s ms",
+                    service,
+                    "p50_millis",
+                    "p90_millis",
+                    "p99_millis",
+                    "max_millis"));
+        }
+        long peakBytes = model.path("peak_memory_bytes").asLong(0);
+        if (peakBytes > 0) {
+            lines.add(formatLine("Memory", "peak " + Math.ceilDiv(peakBytes, 1 << 20) + " MiB", model));
+        }
         lines.add(formatSurge(model.path("surge")));
         JsonNode rollout = model.path("rollout");
         lines.add(formatLine(

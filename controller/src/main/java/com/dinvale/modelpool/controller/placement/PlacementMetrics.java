@@ -124,6 +124,13 @@ public final class PlacementMetrics implements MeterBinder {
                 .baseUnit("bytes")
                 .description("Artifact bytes that remain to be put on disks ahead of demand")
                 .register(registry);
+        Gauge.builder(PREFIX + "needed.slots", () -> summary.neededSlots())
+                .description(
+                        "For each model, its reserve or the slots that its demand within the quota keeps busy, whichever is more")
+                .register(registry);
+        Gauge.builder(PREFIX + "live.slots", () -> summary.liveSlots())
+                .description("Slots of the workers that are responsive and not cordoned")
+                .register(registry);
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             FunctionCounter.builder(
                             PREFIX + "events",

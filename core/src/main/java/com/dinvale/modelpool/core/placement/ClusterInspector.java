@@ -50,8 +50,10 @@ public final class ClusterInspector {
             Map<String, Integer> workersByState,
             Map<ReplicaKind, Integer> replicasByKind,
             List<ModelView> models,
-            long pendingPrefetchBytes) {
-        public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of(), 0);
+            long pendingPrefetchBytes,
+            double neededSlots,
+            int liveSlots) {
+        public static final Summary EMPTY = new Summary(Map.of(), Map.of(), List.of(), 0, 0, 0);
     }
 
     private final ClusterState state;
@@ -79,13 +81,13 @@ public final class ClusterInspector {
 
     public List<ModelView> listModels() {
         return state.getPolicy().getPolicy().getModelsList().stream()
-                .map(model -> Objects.requireNonNull(findModel(model.getName())))
+                .map(model -> describeModel(Objects.requireNonNull(state.findModel(model.getName())), false))
                 .toList();
     }
 
     public @Nullable ModelView findModel(String name) {
         ModelState model = state.findModel(name);
-        return model == null ? null : describeModel(model);
+        return model == null ? null : describeModel(model, true);
     }
 
     public PrefetchView describePrefetches() {
@@ -118,11 +120,13 @@ public final class ClusterInspector {
     public Summary createSummary() {
         Map<String, Integer> workers = new HashMap<>(Map.of("live", 0, "suspect", 0, "lost", 0, "cordoned", 0));
         Map<ReplicaKind, Integer> replicas = new HashMap<>();
+        int liveSlots = 0;
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             String workerState = worker.isResponsive()
                     ? (worker.isLeaving() ? "cordoned" : "live")
                     : (worker.isLost() ? "lost" : "suspect");
+            liveSlots += workerState.equals("live") ? worker.getSpec().getSlotCount() : 0;
             workers.merge(workerState, 1, Integer::sum);
             for (Replica replica : occupancy.getReplicas()) {
                 ReplicaKind kind = new ReplicaKind(
@@ -132,9 +136,14 @@ public final class ClusterInspector {
         }
         List<ModelView> models = state.getModels().stream()
                 .filter(model -> !model.isHeldCanary() && (model.isCritical() || needsAttention(model)))
-                .map(this::describeModel)
+                .map(model -> describeModel(model, false))
                 .toList();
-        return new Summary(workers, replicas, models, prefetchPlan.pendingBytes());
+        double neededSlots = state.getModels().stream()
+                .filter(model -> !model.isHeldCanary())
+                .mapToDouble(model ->
+                        Math.max(model.getReserveSlots(), model.getSlots().getBusySlots()))
+                .sum();
+        return new Summary(workers, replicas, models, prefetchPlan.pendingBytes(), neededSlots, liveSlots);
     }
 
     private boolean needsAttention(ModelState model) {
@@ -145,16 +154,18 @@ public final class ClusterInspector {
                 || !state.isReserveSatisfied(model, Replica::isServing);
     }
 
-    private ModelView describeModel(ModelState model) {
+    private ModelView describeModel(ModelState model, boolean withSamples) {
         PrefetchPlan.Readiness readiness =
                 prefetchPlan.readinessByModel().getOrDefault(model, new PrefetchPlan.Readiness(0, 0, 0, 0));
         return new ModelDescriber(state, model)
-                .describeModel(new ModelView.Surge(
-                        !model.getPolicy().getPrefetchDisabled(),
-                        readiness.requiredCopies(),
-                        readiness.cachedCopies(),
-                        readiness.pendingBytes(),
-                        estimatePrefetchSeconds(readiness.queuedBytes())));
+                .describeModel(
+                        new ModelView.Surge(
+                                !model.getPolicy().getPrefetchDisabled(),
+                                readiness.requiredCopies(),
+                                readiness.cachedCopies(),
+                                readiness.pendingBytes(),
+                                estimatePrefetchSeconds(readiness.queuedBytes())),
+                        withSamples);
     }
 
     private static WorkerView describeWorker(Occupancy occupancy) {

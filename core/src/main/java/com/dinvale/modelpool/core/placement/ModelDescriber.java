@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MIL
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SECOND;
 
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.DigestStatistics;
@@ -18,11 +19,16 @@ import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link ModelView} of one model. */
 final class ModelDescriber {
+    private static final int SAMPLE_COUNT = 200;
+    private static final String FORBIDDEN_RUNTIME = "no worker was started with --allow-process-runtime";
+
     private record Limit(String name, String explanation) {}
 
     private final ClusterState state;
@@ -35,7 +41,7 @@ final class ModelDescriber {
         nowNanos = state.getNanos();
     }
 
-    ModelView describeModel(ModelView.Surge surge) {
+    ModelView describeModel(ModelView.Surge surge, boolean withSamples) {
         SlotEstimate slots = model.getSlots();
         ModelView.Traffic traffic = new ModelView.Traffic(
                 getRate(DemandEstimator.Rate.OFFERED),
@@ -56,6 +62,8 @@ final class ModelDescriber {
                 countReplicas(replica -> replica.getReplicaClass() == ReplicaClass.ELASTIC && replica.isServing()),
                 countReplicas(replica -> replica.isStandby() && replica.isServing()));
         Limit limit = findLimit(traffic, replicas);
+        List<Double> percentiles =
+                withSamples ? slots.getServiceTimes().computeMillis(DoubleStream.of(0.5, 0.9, 0.99, 1)) : List.of();
         return new ModelView(
                 model.getName(),
                 EventLog.formatKeyword(model.getPolicy().getPriority()),
@@ -68,6 +76,16 @@ final class ModelDescriber {
                         model.getReserveSlots(),
                         roundValue(Replica.sumReservedSlots(pinned))),
                 traffic,
+                percentiles.isEmpty()
+                        ? null
+                        : new ModelView.ServiceTime(
+                                percentiles.get(0), percentiles.get(1), percentiles.get(2), percentiles.get(3)),
+                model.getPeakMemoryBytes(),
+                withSamples
+                        ? slots.getServiceTimes()
+                                .computeMillis(IntStream.range(0, SAMPLE_COUNT)
+                                        .mapToDouble(index -> (index + 0.5) / SAMPLE_COUNT))
+                        : List.of(),
                 surge,
                 describeRollout(replicas),
                 describeCanary(),
@@ -102,6 +120,7 @@ final class ModelDescriber {
 
     private ModelView.DigestState describeDigest(String digest) {
         DigestStatistics statistics = model.getStatistics(digest);
+        List<Double> latencies = statistics.getLatencies().computeMillis(DoubleStream.of(0.5, 0.99));
         return new ModelView.DigestState(
                 digest,
                 countReplicas(replica -> replica.getDigest().equals(digest) && replica.isServing()),
@@ -109,8 +128,8 @@ final class ModelDescriber {
                 statistics.getResultCount(),
                 statistics.getFailureCount(),
                 statistics.getInvalidCount(),
-                statistics.computeLatencyMillis(0.5),
-                statistics.computeLatencyMillis(0.99));
+                latencies.isEmpty() ? null : latencies.getFirst(),
+                latencies.isEmpty() ? null : latencies.getLast());
     }
 
     private ModelView.@Nullable Failure describeFailure() {
@@ -134,6 +153,9 @@ final class ModelDescriber {
         if (!model.hasTarget()) {
             phase = "failed";
             reason = "no digest is approved";
+        } else if (isRuntimeForbidden()) {
+            blocked = true;
+            reason = FORBIDDEN_RUNTIME;
         } else if (replicas.ready() == 0 && model.isFailingToLoad(nowNanos) && failure != null) {
             phase = "failed";
             reason = "no replica is ready, and its loads keep failing; the last with: " + failure.message();
@@ -146,6 +168,13 @@ final class ModelDescriber {
             phase = replicas.desired() == 0 ? "unloaded" : phase;
         }
         return new ModelView.RolloutState(phase, rollout.getVersion().getDigest(), blocked, reason);
+    }
+
+    private boolean isRuntimeForbidden() {
+        ReplicaVersion version = model.getRollout().getTargetVersion();
+        return !state.getOccupancies().isEmpty()
+                && state.getOccupancies().stream()
+                        .noneMatch(occupancy -> occupancy.getWorker().allowsRuntime(version));
     }
 
     private ModelView.@Nullable Canary describeCanary() {
@@ -168,6 +197,9 @@ final class ModelDescriber {
         boolean failing = model.isFailingToLoad(nowNanos) || model.getObstacle(Purpose.DEMAND) == Obstacle.FAILING;
         if (!model.hasTarget()) {
             return new Limit("no_digest", "no digest is approved, so every request is refused with NO_CAPACITY");
+        }
+        if (replicas.ready() == 0 && isRuntimeForbidden()) {
+            return new Limit("capacity", FORBIDDEN_RUNTIME);
         }
         if (replicas.ready() == 0 && failing) {
             return new Limit("load_failures", "no replica is ready, and its loads keep failing");

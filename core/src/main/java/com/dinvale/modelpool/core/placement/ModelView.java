@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit what refuses most requests now: {@code quota}, {@code capacity}, {@code max_replicas}, {@code loading},
  *     {@code load_failures}, {@code no_digest} or {@code none}
+ * @param peakMemoryBytes the most that a replica of the serving version has used; 0 if unknown
+ * @param serviceSamplesMs evenly spaced quantiles of the service time. Lists of models omit it and {@code serviceTime}
  */
 public record ModelView(
         String name,
@@ -17,6 +19,9 @@ public record ModelView(
         Replicas replicas,
         Reserve reserve,
         Traffic traffic,
+        @Nullable ServiceTime serviceTime,
+        long peakMemoryBytes,
+        List<Double> serviceSamplesMs,
         Surge surge,
         RolloutState rollout,
         @Nullable Canary canary,
@@ -43,6 +48,9 @@ public record ModelView(
             double serviceMillis,
             double requiredSlots,
             double suppliedSlots) {}
+
+    /** Percentiles of the latest sampled requests. */
+    public record ServiceTime(double p50Millis, double p90Millis, double p99Millis, double maxMillis) {}
 
     /**
      * How many of the workers that the quota and the reserve could need have the artifact on disk.

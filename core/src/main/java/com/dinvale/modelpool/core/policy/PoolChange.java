@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param reapprove allows revoked digests to return
  */
 public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
-    /** ONNX Runtime holds the file and its own copy of the weights while it loads, besides its arenas. */
-    private static final long ONNX_OVERHEAD_BYTES = 256L << 20;
+    /** A real runtime holds the file and its own copy of the weights while it loads, besides this much of its own. */
+    private static final long RUNTIME_OVERHEAD_BYTES = 256L << 20;
 
     /** The pool is not at the expected revision. */
     public static final class StaleRevisionException extends ChangeRefusedException {
@@ -157,7 +157,7 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
             return model.getMemoryBytes();
         }
         long sizeBytes = artifact == null ? 1 : Math.max(1, artifact.getSizeBytes());
-        return model.getRuntime().equals("onnx") ? 2 * sizeBytes + ONNX_OVERHEAD_BYTES : sizeBytes;
+        return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + RUNTIME_OVERHEAD_BYTES;
     }
 
     /** Only a new digest or a changed {@code memory} is checked, so that a revocation is never refused. */

@@ -49,6 +49,48 @@ class PlannerDemandTest {
     }
 
     @Test
+    void operatorsSeeServiceTimesAndTheSlotsThatThePoolNeeds() {
+        startPool(
+                10,
+                3,
+                createModel("busy", Priority.STANDARD).setQuotaRate(50),
+                createModel("idle", Priority.STANDARD).setReserveSlots(1.5));
+        pool.ratesByModel.put("busy", 200.0);
+        pool.advanceSeconds(10);
+        reportDemand(ModelDemand.newBuilder()
+                .setModel("busy")
+                .addAllServiceMicros(IntStream.rangeClosed(1, 1000)
+                        .map(index -> 100 * index)
+                        .boxed()
+                        .toList()));
+
+        ModelView view = pool.describeModel("busy");
+        assertThat(view.serviceTime()).isEqualTo(new ModelView.ServiceTime(50, 90, 99, 100));
+        assertThat(view.serviceSamplesMs()).hasSize(200).startsWith(0.3).endsWith(99.8);
+        ClusterInspector.Summary summary = pool.planner.createInspector().createSummary();
+        assertThat(summary.neededSlots()).isEqualTo(6.5);
+        assertThat(summary.liveSlots()).isEqualTo(20);
+    }
+
+    @Test
+    void processRuntimeIsPlacedOnlyWhereItIsAllowed() {
+        startPool(
+                4,
+                3,
+                createModel("model", Priority.STANDARD).setRuntime("process").setReserveReplicas(1));
+        assertThat(pool.describeModel("model").rollout().reason()).contains("--allow-process-runtime");
+
+        pool.addWorkers(
+                1,
+                SimulatedPool.createSpec(2, 3072, 3).toBuilder()
+                        .setAllowsProcessRuntime(true)
+                        .build());
+        pool.advanceSeconds(5);
+        assertThat(pool.listHolders("model")).extracting(worker -> worker.id).containsExactly("worker-4");
+        assertThat(pool.rejections).isEmpty();
+    }
+
+    @Test
     void quotaAndMaxReplicasCapTheScaleOut() {
         startPool(
                 40,

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.Collections;
@@ -116,6 +117,25 @@ class PoolChangeTest {
         assertThat(getTriage().getPreviousDigest()).isEqualTo(DIGEST_A);
         applyModels(TRIAGE.replace("$A", "$B"));
         assertThat(getTriage().getPreviousDigest()).isEmpty();
+    }
+
+    @Test
+    void onlyAChangeOfWhatReplicasRunMakesANewVersion() {
+        applyModels(TRIAGE);
+        String withCanary = TRIAGE.replace("[$A]", "[$A, $B], active_digest: $A, canary: {digest: $B, percent: 5}");
+        applyModels(withCanary);
+        assertThat(getTriage().getMemoryBytes()).isEqualTo(100);
+        assertThat(getTriage().getCanaryMemoryBytes()).isEqualTo(300);
+        assertThat(getTriage().hasPreviousVersion()).isFalse();
+
+        applyModels(withCanary.replace("quota", "runtime: onnx, quota"));
+        applyModels(withCanary.replace("quota: {rate: 1", "runtime: onnx, quota: {rate: 2"));
+        assertThat(getTriage().getPreviousVersion())
+                .isEqualTo(ReplicaVersion.newBuilder()
+                        .setDigest(DIGEST_A)
+                        .setRuntime("synthetic")
+                        .setMemoryBytes(100)
+                        .build());
     }
 
     @Test

@@ -49,7 +49,7 @@ final class CandidateScorer {
     /** Returns null if the worker cannot take the replica. {@code suppliedSlots} is what the model has so far. */
     @Nullable
     Candidate evaluateWorker(Occupancy occupancy, boolean mayLoad, double suppliedSlots) {
-        if (!occupancy.getWorker().isSchedulable()) {
+        if (!occupancy.getWorker().isSchedulable() || !occupancy.getWorker().allowsRuntime(request.version())) {
             return null;
         }
         Replica existing = null;

@@ -45,6 +45,9 @@ final class PinnedCapacity {
     }
 
     boolean canHold(ModelState model) {
-        return !isFull() && !holdsModel(model) && getFreeBytes() >= model.getMemoryBytes();
+        return occupancy.getWorker().allowsRuntime(model.getRollout().getTargetVersion())
+                && !isFull()
+                && !holdsModel(model)
+                && getFreeBytes() >= model.getMemoryBytes();
     }
 }

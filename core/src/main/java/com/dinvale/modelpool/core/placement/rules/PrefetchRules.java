@@ -128,7 +128,8 @@ public final class PrefetchRules {
     /** Returns whether the model could have a replica on {@code worker} beside the pinned ones. */
     private boolean canHost(WorkerState worker, ModelState model) {
         Occupancy occupancy = state.getOccupancy(worker);
-        return occupancy.canFit(model, Replica::isPinned)
+        return worker.allowsRuntime(model.getRollout().getTargetVersion())
+                && occupancy.canFit(model, Replica::isPinned)
                 && (occupancy.getSharedSlots() > 0 || occupancy.hasReplica(replica -> replica.getModel() == model));
     }
 

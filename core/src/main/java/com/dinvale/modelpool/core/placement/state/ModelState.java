@@ -34,6 +34,7 @@ public final class ModelState {
     private ModelPolicy policy;
     private Rollout rollout;
     private long loadNanos;
+    private long peakMemoryBytes;
     private long changedNanos;
     private @Nullable PlacementEvent lastFailure;
 
@@ -76,6 +77,11 @@ public final class ModelState {
     /** Returns the shortest load seen; 0 if unknown. */
     public long getLoadNanos() {
         return loadNanos;
+    }
+
+    /** Returns the most memory that a replica of the target version has used under this leader; 0 if unknown. */
+    public long getPeakMemoryBytes() {
+        return peakMemoryBytes;
     }
 
     /** Returns when the policy, a replica or one of their workers last changed. */
@@ -224,6 +230,7 @@ public final class ModelState {
         ReplicaVersion version = createVersion(policy.getActiveDigest());
         backoffs.remove(version);
         history.resetStatistics();
+        peakMemoryBytes = 0;
         return new Rollout(version, history, heldCanary);
     }
 
@@ -259,6 +266,10 @@ public final class ModelState {
         if (loaded) {
             backoffs.remove(version);
         }
+    }
+
+    void recordPeakMemory(long byteCount) {
+        peakMemoryBytes = Math.max(peakMemoryBytes, byteCount);
     }
 
     void recordFailure(ReplicaVersion version, ReplicaFailure failure, PlacementEvent event) {

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 
 /** The slots that one model's demand needs, and those that its replicas can get. */
 public final class SlotEstimate {
+    private final DurationSamples serviceTimes = new DurationSamples();
     private long serviceNanos;
     private long serviceSampleNanos;
     private double busySlots;
@@ -41,6 +42,10 @@ public final class SlotEstimate {
     /** Returns the mean service time; 0 if unknown. */
     public long getServiceNanos() {
         return serviceNanos;
+    }
+
+    public DurationSamples getServiceTimes() {
+        return serviceTimes;
     }
 
     /** Returns the slots that the admitted demand keeps busy. */
@@ -82,6 +87,7 @@ public final class SlotEstimate {
 
     /** Follows a gateway's mean service time, slowly upward. */
     void recordDemand(ModelDemand demand, long nowNanos) {
+        serviceTimes.addSamples(demand.getServiceMicrosList());
         offeredCount += demand.getOfferedCount();
         shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
         if (demand.getServiceNanos() > 0) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.HashMap;
@@ -117,6 +118,11 @@ public final class WorkerState {
     /** Returns whether the worker may get new replicas. */
     public boolean isSchedulable() {
         return isAssignable() && !isLeaving();
+    }
+
+    /** Returns whether the worker's operator allows the runtime of {@code version}. */
+    public boolean allowsRuntime(ReplicaVersion version) {
+        return spec.getAllowsProcessRuntime() || !version.getRuntime().equals("process");
     }
 
     /** {@code nowNanos} is on the real clock. */

@@ -263,6 +263,7 @@ public final class WorkerTracker {
             replica = new Replica(worker, model, version, state.getNanos());
             state.attachReplica(replica);
         }
+        replica.getModel().recordPeakMemory(replica.isOutdated() ? 0 : status.getPeakMemoryBytes());
         boolean wasReady = replica.isReady();
         state.setStarting(replica, status.getStarting());
         if (replica.applyStatus(status, state.getNanos())) {
