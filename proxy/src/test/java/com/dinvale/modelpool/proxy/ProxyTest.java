@@ -220,6 +220,15 @@ class ProxyTest {
     }
 
     @Test
+    void givesUpEveryConnectionToAGatewayThatStaysPaused() {
+        startProxy(first, second);
+        first.pause();
+        waitUntil(() -> readMetric("gateways_ready") == 2);
+        assertThat(startCalls("bulk", 20))
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+    }
+
+    @Test
     void hedgesTheCallsOfAGatewayThatAnswersOnlyPings() {
         startProxy(first, second);
         IntStream.range(0, 200).forEach(index -> infer("critical", "{}"));

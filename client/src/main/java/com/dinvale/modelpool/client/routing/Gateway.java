@@ -107,6 +107,10 @@ final class Gateway {
         for (int index = 0; index < connections.size(); index++) {
             waiting |= connections.get(index).checkSilence();
         }
+        if (isSilent()) {
+            // Otherwise an idle connection would seem to work, and get the calls once the silent one is retired.
+            connections.forEach(GatewayConnection::sendPing);
+        }
         return waiting;
     }
 
