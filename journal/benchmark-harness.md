@@ -53,3 +53,29 @@ Three later runs of `smoke` on two cores passed, with receipt p99s of 77, 99 and
 Dense runs on a shared virtual machine measure its host. With 30 to 55% of the CPU time stolen, `month-end` answered 68.5% of the receipts in time
 and violated P2, P3 and P6. At c8259e7, on a machine that was touching its memory for the first time, `month-end` had a p99 of 298 ms, and
 `month-end-standby` one of 117 ms and violated P3. Later runs on such machines touch the memory first, and the report shows the stolen time.
+
+## Large payloads and TLS
+
+The generator lagged 5.7 s on 2 MB payloads: a service's thread copied each payload up to three times, encrypted it with the JDK,
+and hashed it again for the answer.
+
+| Option | Finding | Decision |
+|---|---|---|
+| One shared prefix with a unique tail, and saved SHA-256 states | Not built. It makes checking free, but a server that mixes two requests' buffers would pass | Rejected |
+| A unique tag and a slice of shared letters at a random offset, hashed in full | No copy until a frame is written; above 32 KiB another thread hashes, after the reply's time is taken | Chosen |
+| Writing a whole body at once | Not kept: a 4 MB invoice would sit in front of replies and of later requests | 128 KiB a turn, streams in rotation, only while the socket is writable |
+| A new connection for each REST request that finds none free | With TLS on a busy machine, handshakes delayed replies, which opened more connections: a lag of 6.7 s at p99 | At most four opening per gateway, the first ones before the load; 2.8 ms, on quieter CPUs |
+| The hashing thread at nice 19 and the compilers at nice 10 | Lag at p99 from 4.7 to 3.3 ms, one run each, which is within the noise | Kept, because hashing 4 MB holds a CPU for 2 ms |
+
+On two CPUs it sends 0.5 GB/s with TLS, in 4 MB requests, with a lag of 2.3 to 4.7 ms at p99 over REST and 2.4 to 2.6 ms over gRPC.
+A request that waits for a connection counts as sent, so a refusal's time is an upper bound on the time from its first byte.
+
+On many hosts the first one advances the clock once the pool has settled, which would distort recorded load. But prefetching needs
+measured service times. So generators send the initial rates unrecorded until the warm-up begins.
+
+## The black-box check on two cores
+
+`benchmarks/promises/run.py --short` leaves out the checks with limits below a second. Its first run on two cores failed P6: after a
+revocation, a model had no replica for 25 s, while the CPUs were so saturated that the load generator was 11 s late. The check and the
+load are unchanged; on up to four CPUs the nodes now use the start-up caches, C1 only and no gateway warm-up. The next run passed in
+143 s, with the generator still 3.9 s late.

@@ -1,0 +1,66 @@
+# Comparing the gateway with HAProxy under TLS
+
+Every figure of 0.2.1 was for 2 KiB requests in plaintext. The gateway's redesign needed a bar to clear, so
+`benchmarks/haproxy/` gives the same load to either system: TLS and a key from the clients, mutual TLS behind, AES-128-GCM.
+
+Figures are from 12 CPUs (10 for refusals and stalls) of a 32-core AMD EPYC machine whose other CPUs were saturated.
+HAProxy is 2.6.12 with OpenSSL 3.0. **They are single runs unless a cell has several**, and runs differ by up to 30%.
+"0.2.1" is 44d2798; a304d9f is the first redesign of the front end.
+
+## Relaying 200 KB (`relay.py`)
+
+| Requests per second | HTTP/2 or gRPC | HTTP/1.1, binary | JSON |
+|---|---|---|---|
+| HAProxy, one CPU | 2,814; 1,920 | 2,929; 2,279 | |
+| HAProxy, four CPUs | 9,020 | 10,225 | |
+| 0.2.1, one CPU | 523 | 822 | 621 |
+| 0.2.1, four CPUs, of which it uses 1.3 | 1,448 | 1,532 | |
+
+HAProxy's default buffer would have been a straw man: at 16 KiB it relays 715 and 1,534 a second, at 64 KiB 1,620 and
+2,252, and 512 KiB gains nothing over the 256 KiB above. It parses no body. On one CPU a gateway shares it with its
+compilers, and had only 12 s of warm-up here; `--warm-up` lengthens that.
+
+The pool's own generator was not used: it is open-loop, so finding the saturation point takes many runs. h2load cannot
+check answers, and sees status 200 for a failed gRPC call, so results are counted by the bytes of the replies.
+
+## Refusing 4 MB at three times the quota (`run.py SYSTEM refusal.json --gateway-cpus 2`)
+
+| | Refusal p50, ms | p99 | Wait of the receipts beside it, p99 | Invoice results of 40/s |
+|---|---|---|---|---|
+| HAProxy, REST | 3.5; 2.6 | 21; 14 | 22; 15 | 40/s |
+| 0.2.1, gRPC | 44 | 453 | 71 | 19/s |
+| a304d9f, gRPC | 1.4 | 33 | 41 | 22/s |
+| a304d9f, REST | 2.6 | 54 | 50 | 23/s |
+
+HAProxy closes the connection after a refusal, so each costs a handshake, and 1 to 2% of them reached the client as a
+reset. The pool's workers, four on four CPUs, served only half of the quota; that was not profiled.
+
+## Stalls and handshake floods (`stall.py`, two CPUs)
+
+| | HAProxy | 0.2.1 |
+|---|---|---|
+| Receipts in time again after a stall of 3 s | 1.0 s | 5.5 s (on the saturated CPUs) |
+| After a stall of 20 s | 1.25 s | Not within 10 s |
+| Bulk connections answered, of 2,000/s | 1,877; 1,930 | 663 |
+| First reply of a new receipt client meanwhile, p99 | 60; 125 ms | Over 1 s |
+| Connected receipt clients meanwhile, p99 | 36; 50 ms | 48 ms |
+
+The scenario generator opens at most four connections to a gateway at a time, so it cannot cause a handshake storm. This
+script has naive clients of its own.
+
+## The production load (`run.py SYSTEM month-end-production --scale 0.1`, REST)
+
+Four entry points with one CPU each. HAProxy has `--haproxy-buffer 1048576`, so that it can retry 99% of the receipts.
+
+| | Receipt wait above compute, p50, ms | p99 | Receipts in time | Invoices at 90% of the bound |
+|---|---|---|---|---|
+| HAProxy, static partition | 6.5 | 37.5 | 99.69% | Nothing loads |
+| 0.2.1 | 4.9 | 48.5 | 99.79% | 27 s |
+| a304d9f | 4.2 | 29.0 | 99.97% | 24 s |
+
+The pool's 40 workers had four CPUs and no start-up cache, and the static ones six. One HAProxy with four threads
+(`--proxies 1`) shares its slot counts and should wait less; it was not run.
+
+The first static partition answered only 80% of the receipts. Its health checks used mutual TLS, 640 handshakes a second
+for the receipt workers alone, and those took the workers' CPUs. Checks are now plaintext, HAProxy keeps its idle
+connections, and each proxy gets the whole receipt quota; the three changes were not measured apart.
