@@ -149,7 +149,13 @@ public final class ControllerNode implements RunningNode {
         PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();
-        StoreAccessRoutes storeRoutes = new StoreAccessRoutes(settings, next, loop, adminExecutor);
+        StoreAccessRoutes storeRoutes = new StoreAccessRoutes(
+                settings.storeLocation(),
+                settings.bundledStore(),
+                settings.adminTokenFile(),
+                next,
+                loop,
+                adminExecutor);
         CredentialRoutes credentialRoutes = new CredentialRoutes(next, storeRoutes);
         credentialRoutes.registerRoutes(next.getRoutes());
         credentialRoutes.publishTokenIds();

@@ -6,10 +6,14 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.admin.AdminException;
+import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.controller.admin.RouteTable;
+import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.fence.FenceService;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.controller.service.LeaderContext;
+import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -75,7 +79,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         return !closed && member.getLeadingTerm() == raftTerm;
     }
 
-    /** Takes over what the state machine has applied, which includes writes whose outcome was unknown. */
+    /** Reads the applied state, which includes writes whose outcome was unknown. */
     void refreshState() {
         long previousRevision = state.policy().getRevision();
         state = member.getState();

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyRequest;
 import com.dinvale.modelpool.api.proto.Redirect;
+import com.dinvale.modelpool.controller.service.NodeSession;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.link.Link;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection implements NodeSession, LinkListener<NodeMessage, ControllerMessage> {
     private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long SILENCE_TIMEOUT_NANOS = 30_000_000_000L;
-    /** Leaves room for the period of {@link #maintainSession} within {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
+    /** With the period of {@link #maintainSession} added, this stays below {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
     private static final long HEARTBEAT_NANOS = 350_000_000;
 
     private final Scheduler scheduler;
@@ -127,7 +128,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         close();
     }
 
-    /** Sends the current policy, unless the node has it or it is on its way. */
+    /** Sends the current policy, unless the node has it or it is in flight. */
     void sendPolicy(PolicyPublisher publisher) {
         long baseRevision = Math.max(sentRevision, policyRevision);
         if (excerpts != null) {

@@ -40,7 +40,7 @@ final class PolicyCollector {
         });
     }
 
-    /** Takes over {@code connection} and returns true, if a collection runs and lacks the node's revision. */
+    /** Requests the policy on {@code connection} and returns true, if a collection runs and lacks the node's revision. */
     boolean claimConnection(NodeConnection connection) {
         if (result == null || connection.getRole() != NodeRole.GATEWAY) {
             return false;

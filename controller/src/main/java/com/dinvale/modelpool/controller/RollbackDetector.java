@@ -2,6 +2,7 @@ package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.controller.service.LeaderContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.controller.service.LeaderContext;
+import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -45,7 +45,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One controller in this process, and nodes that only follow the policy over real sockets. */
 class NodeSessionsTest {
-    private static final int NODE_COUNT = Integer.getInteger("modelpool.workers", 4000);
+    private static final int SESSION_COUNT = Integer.getInteger("modelpool.workers", 4000);
     private static final int MODEL_COUNT = Integer.getInteger("modelpool.models", 100);
     private static final String HOST = "127.0.0.1";
 
@@ -108,18 +108,18 @@ class NodeSessionsTest {
         long revision = applyPool(1);
         long startNanos = System.nanoTime();
         List<Node> nodes = new ArrayList<>();
-        for (int index = 0; index < NODE_COUNT; index++) {
+        for (int index = 0; index < SESSION_COUNT; index++) {
             nodes.add(new Node("node-" + index, 1, "", 0));
         }
         waitUntil(() -> nodes.stream().allMatch(node -> node.revision == revision));
-        System.out.println("snapshot on " + NODE_COUNT + " new sessions after "
+        System.out.println("snapshot on " + SESSION_COUNT + " new sessions after "
                 + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
 
         for (int rate = 2; rate <= 4; rate++) {
             startNanos = System.nanoTime();
             long nextRevision = applyPool(rate);
             waitUntil(() -> nodes.stream().allMatch(node -> node.revision == nextRevision));
-            System.out.println("difference on " + NODE_COUNT + " sessions after "
+            System.out.println("difference on " + SESSION_COUNT + " sessions after "
                     + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
         }
         assertThat(nodes).allMatch(node -> node.snapshotCount == 1 && node.lastModelCount == 1 && !node.closed);
@@ -130,13 +130,13 @@ class NodeSessionsTest {
     void thousandsOfWorkersGetOnlyExcerpts() throws Exception {
         role = NodeRole.WORKER;
         long startNanos = System.nanoTime();
-        List<Node> nodes = IntStream.range(0, NODE_COUNT)
+        List<Node> nodes = IntStream.range(0, SESSION_COUNT)
                 .mapToObj(index -> new Node("node-" + index, 1, "", 0))
                 .toList();
         for (int rate = 1; rate <= 4; rate++) {
             long revision = applyPool(rate);
             waitUntil(() -> nodes.stream().allMatch(node -> node.revision == revision));
-            System.out.println("excerpt on " + NODE_COUNT + " sessions after "
+            System.out.println("excerpt on " + SESSION_COUNT + " sessions after "
                     + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
             startNanos = System.nanoTime();
         }

@@ -120,10 +120,10 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** The root packages of three modules hold both an entry point and the types that their subpackages share. */
+    /** The root packages of two modules hold both an entry point and the types that their subpackages share. */
     @Test
     void packagesHaveNoCycles() {
-        Set<String> mixedRoots = Set.of(ROOT + ".artifact", ROOT + ".controller", ROOT + ".cli");
+        Set<String> mixedRoots = Set.of(ROOT + ".artifact", ROOT + ".cli");
 
         assertThat(findCycles(JavaClass::getPackageName, name -> !mixedRoots.contains(name)))
                 .isEmpty();

@@ -225,7 +225,7 @@ final class StoreConnection extends ChannelInboundHandlerAdapter {
         try {
             return FileSlices.createMessage(channel, file, offset, length);
         } catch (IOException e) {
-            // The response head is on its way, so closing the connection is the only way to report this.
+            // The response head has been sent, so closing the connection is the only way to report this.
             LOG.error("cannot read {}: {}", digest, e.toString());
             throw (ClosedChannelException) new ClosedChannelException().initCause(e);
         }

@@ -132,7 +132,7 @@ final class StoreDirectory implements Closeable {
         lockFile.close();
     }
 
-    /** An artifact on its way in. Closing it without a commit leaves the store unchanged. */
+    /** An upload in progress. Closing it without a commit leaves the store unchanged. */
     final class Upload implements Closeable {
         private final String digest;
         private final ManifestBuilder builder;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's HTTP port. Paths under {@code /v1/} need a token, and all but the local routes go to the leader. */
 public final class AdminServer implements HttpHandler {
     private static final String BEARER = "Bearer ";
-    /** A token that this controller does not know may be new, so the leader decides; but it buys no large buffer. */
+    /** The limit for a token that this controller does not know; it may be new, so the leader validates it. */
     private static final int MAX_UNVERIFIED_BODY_BYTES = 64 << 10;
 
     private final RootToken rootToken;

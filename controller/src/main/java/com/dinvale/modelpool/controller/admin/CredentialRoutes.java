@@ -7,8 +7,6 @@ import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import com.dinvale.modelpool.controller.Commands;
-import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import java.util.List;

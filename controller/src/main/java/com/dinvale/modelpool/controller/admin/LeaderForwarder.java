@@ -13,12 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Takes an admin call to the leader, and rides out an election. A change is never sent twice. Blocks. */
+/** Forwards an admin call to the leader, and retries during an election. A change is never sent twice. Blocks. */
 public final class LeaderForwarder {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(110);
     private static final Duration POLL_PERIOD = Duration.ofMillis(25);
-    /** A leader that hands over in good order may still have a reply on its way. */
+    /** After a leadership transfer, the previous leader may still have a reply in flight. */
     private static final int POLLS_AFTER_LEADER_CHANGE = 8;
 
     private final String selfId;

@@ -7,8 +7,6 @@ import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
-import com.dinvale.modelpool.controller.Commands;
-import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import java.util.ArrayList;

@@ -4,37 +4,48 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.artifact.store.StoreGrant;
-import com.dinvale.modelpool.controller.ControllerSettings;
-import com.dinvale.modelpool.controller.StateWriter;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between admin tokens and the bundled store, which knows neither named tokens nor approvals: it issues grants, and
- * deletes artifacts. Lives for one term, and is confined to the event loop.
+ * Issues grants for the bundled store and deletes its artifacts, because the store knows neither named tokens nor
+ * approvals. Lives for one term, and is confined to the event loop.
  */
 public final class StoreAccessRoutes {
     private static final long GRANT_NANOS =
             (long) (StoreGrant.LIFETIME.toNanos() * (1 + 2 * LeaseTiming.MAX_CLOCK_DRIFT));
 
-    private final ControllerSettings settings;
+    private final Map<String, String> location;
+    private final @Nullable StoreClient store;
+    private final Path tokenFile;
     private final StateWriter writer;
     private final NodeLoop loop;
     private final Executor executor;
     private final Map<String, Long> lastGrantNanosByAuthor = new HashMap<>();
     private final long termStartNanos;
 
-    public StoreAccessRoutes(ControllerSettings settings, StateWriter writer, NodeLoop loop, Executor executor) {
-        this.settings = settings;
+    /** {@code store} is null for S3. {@code tokenFile} holds the root token. */
+    public StoreAccessRoutes(
+            Map<String, String> location,
+            @Nullable StoreClient store,
+            Path tokenFile,
+            StateWriter writer,
+            NodeLoop loop,
+            Executor executor) {
+        this.location = location;
+        this.store = store;
+        this.tokenFile = tokenFile;
         this.writer = writer;
         this.loop = loop;
         this.executor = executor;
@@ -42,7 +53,7 @@ public final class StoreAccessRoutes {
     }
 
     public void registerRoutes(AdminRoutes routes) {
-        routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(settings.storeLocation()));
+        routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(location));
         routes.addRoute("GET", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.READ));
         routes.addRoute("POST", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.WRITE));
         routes.addRoute("DELETE", "/v1/artifacts/{digest}", this::deleteArtifact);
@@ -101,15 +112,14 @@ public final class StoreAccessRoutes {
     private CompletableFuture<String> requestGrant(StoreGrant.Access access) {
         return CompletableFuture.supplyAsync(
                 () -> requireStore()
-                        .requestGrant(SecretFiles.readToken(settings.adminTokenFile()), access)
-                        .orElseThrow(() -> new ChangeRefusedException(
-                                "the store at " + settings.storeLocation().get("url")
-                                        + " does not accept the token in the leader's --admin-token-file")),
+                        .requestGrant(SecretFiles.readToken(tokenFile), access)
+                        .orElseThrow(() -> new ChangeRefusedException("the store at " + location.get("url")
+                                + " does not accept the token in the leader's --admin-token-file")),
                 executor);
     }
 
     private StoreClient requireStore() {
-        StoreClient store = settings.bundledStore();
+
         if (store == null) {
             throw new ChangeRefusedException("the store is an S3 bucket; use S3 credentials of your own");
         }

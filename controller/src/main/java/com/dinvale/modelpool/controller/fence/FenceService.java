@@ -6,12 +6,12 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.controller.LeaderContext;
-import com.dinvale.modelpool.controller.LeaderService;
-import com.dinvale.modelpool.controller.NodeSession;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.service.LeaderContext;
+import com.dinvale.modelpool.controller.service.LeaderService;
+import com.dinvale.modelpool.controller.service.NodeSession;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.lease.PolicyLog;
@@ -48,7 +48,7 @@ public final class FenceService implements LeaderService {
         authority = new LeaseAuthority(new ContextLog(), context.getScheduler(), this::sendReply);
     }
 
-    /** Completes when the committed {@code revision} may be acknowledged. The caller cancels the future to give up. */
+    /** Completes when the committed {@code revision} may be acknowledged. The caller cancels the future at its timeout. */
     public CompletableFuture<Void> awaitAcknowledgement(long revision) {
         CompletableFuture<Void> acknowledged = new CompletableFuture<>();
         Scheduler.Timer handle = authority.awaitAcknowledgement(revision, () -> acknowledged.complete(null));

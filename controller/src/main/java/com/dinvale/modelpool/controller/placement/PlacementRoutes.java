@@ -1,10 +1,10 @@
 package com.dinvale.modelpool.controller.placement;
 
 import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.controller.LeaderContext;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.leader.LeaderCore;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.ClusterInspector.WorkerView;

@@ -81,7 +81,7 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         return directory.resolve("raft");
     }
 
-    /** Sets an unreadable log aside, in place of any earlier one. */
+    /** Moves an unreadable log to {@code raft.damaged}, replacing any earlier one. */
     void discardLog() throws IOException {
         Path damaged = directory.resolve("raft.damaged");
         FileUtils.deleteFully(damaged);

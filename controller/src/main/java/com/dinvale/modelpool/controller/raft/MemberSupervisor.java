@@ -48,7 +48,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private final PeerNetwork network;
     private final MemberDirectory directory;
     private final long startNanos = System.nanoTime();
-    /** Guards every transition; fair, so that an operator's request gets its turn between two polls. */
+    /** Guards every transition; fair, so that an operator's request acquires it between two polls. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
     private volatile @Nullable GroupStorage storage;

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftMember implements AutoCloseable {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("16MB");
 
-    /** A follower stands for election after one to two times this; the leader sends a heartbeat every half of it. */
+    /** A follower starts an election after one to two times this; the leader sends a heartbeat every half of it. */
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     private static final int ENTRIES_PER_SNAPSHOT = 256;
@@ -253,7 +253,7 @@ public final class RaftMember implements AutoCloseable {
                         && status.getCurrentTerm() == term);
     }
 
-    /** Stands for election at once, as if {@code leaderId} had handed over. Has no effect if a newer term has begun. */
+    /** Starts an election, as in a leadership transfer from {@code leaderId}. Has no effect if a newer term has begun. */
     void startElection(String leaderId) throws IOException {
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
         if (lastEntry != null) {

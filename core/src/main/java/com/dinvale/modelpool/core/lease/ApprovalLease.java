@@ -117,7 +117,7 @@ final class ApprovalLease {
             return;
         }
         peer.confirmedNanos = Math.max(peer.confirmedNanos, echoNanos);
-        // A lease holder knows every fenced revision, and no fence completes on the word of an ended incarnation.
+        // A lease holder knows every fenced revision, and no fence counts an incarnation that has exited.
         caughtUp |= message.getHasLease();
         if (!isValid(nowNanos)) {
             renewByMajority(nowNanos);

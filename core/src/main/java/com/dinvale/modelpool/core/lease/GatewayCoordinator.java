@@ -96,7 +96,7 @@ public final class GatewayCoordinator {
     }
 
     /**
-     * Whether this gateway hears neither the leader nor a peer, or did not a moment ago, or has just resumed from a pause
+     * Whether this gateway hears neither the leader nor a peer, or did not within {@code recoveryNanos}, or has just resumed from a pause
      * of a second or more.
      */
     public boolean isImpaired() {
@@ -118,7 +118,7 @@ public final class GatewayCoordinator {
         return relayedPolicyCount;
     }
 
-    /** Whether messages have lately passed in both directions between this gateway and {@code gatewayId}. */
+    /** Whether {@code gatewayId} has echoed a message that this gateway sent within {@code silenceNanos}. */
     public boolean isInContact(String gatewayId) {
         Peer peer = peers.get(gatewayId);
         return peer != null && clock.getNanos() - peer.echoNanos < THRESHOLDS.silenceNanos();

@@ -27,7 +27,7 @@ public final class ExcerptFeed {
         report.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
     }
 
-    /** Returns the excerpt to send; null if the worker has {@code policy}, it is on its way, or no report has arrived. */
+    /** Returns the excerpt to send; null if the worker has {@code policy}, it is in flight, or no report has arrived. */
     public @Nullable PolicyExcerpt takeExcerpt(PolicySnapshot policy, long workerRevision) {
         if (!reported || Math.max(sentRevision, workerRevision) >= policy.getRevision()) {
             return null;

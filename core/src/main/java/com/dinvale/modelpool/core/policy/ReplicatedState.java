@@ -104,7 +104,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
                 .toList();
     }
 
-    /** Returns the value that stands for {@code token} in {@code Policy.admin_token_ids}. */
+    /** Returns the id of {@code token} in {@code Policy.admin_token_ids}. */
     public static long getTokenId(AdminToken token) {
         return token.getTokenSha256().asReadOnlyByteBuffer().getLong();
     }

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.controller;
+package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolDiff;
