@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ public final class TlsCredentials {
     public static final String AUTHORITY_FILE = "ca.crt";
     public static final String CERTIFICATE_FILE = "tls.crt";
     public static final String KEY_FILE = "tls.key";
+    private static final AttributeKey<@Nullable NodeRole> PEER_ROLE = AttributeKey.valueOf("peerRole");
 
     /** The side of a connection and what it requires of the other. */
     public enum Usage {
@@ -85,6 +88,14 @@ public final class TlsCredentials {
 
     /** Returns the role in the peer's verified certificate, or null if it presented none. */
     public static @Nullable NodeRole findPeerRole(Channel channel) {
+        Attribute<@Nullable NodeRole> role = channel.attr(PEER_ROLE);
+        if (role.get() == null) {
+            role.set(readPeerRole(channel));
+        }
+        return role.get();
+    }
+
+    private static @Nullable NodeRole readPeerRole(Channel channel) {
         SslHandler handler = channel.pipeline().get(SslHandler.class);
         if (handler == null) {
             return null;

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -32,6 +33,9 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     /** The unfinished handshakes of accepted connections, oldest first. Confined to {@link #LOOP}. */
     private static final SequencedSet<TlsHandshake> ACCEPTED = new LinkedHashSet<>();
 
+    /** The dials that have not started, newest first. Confined to {@link #LOOP}. */
+    private static final Deque<Runnable> DIALS = new ArrayDeque<>();
+
     private static final Logger LOG = LoggerFactory.getLogger(TlsHandshake.class);
 
     private final Channel channel;
@@ -48,6 +52,27 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.targetLoop = targetLoop;
         this.initializer = initializer;
+    }
+
+    /**
+     * Runs {@code dial} on {@link #LOOP}, one per iteration, so that open handshakes finish before more begin and none
+     * times out in a backlog. The newest goes first: a link to the leader does not wait for those to 4,000 workers.
+     */
+    static void queueDial(Runnable dial) {
+        LOOP.execute(() -> {
+            DIALS.push(dial);
+            if (DIALS.size() == 1) {
+                LOOP.schedule(0, TlsHandshake::startNextDial);
+            }
+        });
+    }
+
+    private static void startNextDial() {
+        Runnable dial = DIALS.pop();
+        if (!DIALS.isEmpty()) {
+            LOOP.schedule(0, TlsHandshake::startNextDial);
+        }
+        dial.run();
     }
 
     /** Counts this handshake against {@link #MAX_ACCEPTED_COUNT}, and returns false if there is no room. */
@@ -70,6 +95,8 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
                 result.completeExceptionally(findRootCause(handshake.cause()));
                 return;
             }
+            // Parses the certificate here, and keeps the role for the target loop.
+            TlsCredentials.findPeerRole(channel);
             targetLoop.adoptChannel(channel).thenRun(this::activateHandlers).exceptionally(cause -> {
                 channel.close();
                 result.completeExceptionally(cause.getCause());

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -112,8 +113,9 @@ public final class Transport {
                         channel -> initializeChannel(channel, TlsCredentials.Usage.NODE_CLIENT, targetLoop, initializer)
                                 .whenComplete((ready, cause) -> completeFuture(initialized, ready, cause))));
         CompletableFuture<Channel> result = new CompletableFuture<>();
+        Executor dialExecutor = security.getCredentials() == null ? targetLoop : TlsHandshake::queueDial;
         NameResolver.resolveAddress(address)
-                .thenComposeAsync(resolved -> connectSocket(bootstrap, resolved), selectFirstLoop(targetLoop))
+                .thenComposeAsync(resolved -> connectSocket(bootstrap, resolved), dialExecutor)
                 .thenCompose(connected -> initialized)
                 .whenCompleteAsync((channel, cause) -> completeFuture(result, channel, cause), targetLoop);
         return result;
