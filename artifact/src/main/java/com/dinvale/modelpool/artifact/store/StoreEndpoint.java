@@ -48,7 +48,7 @@ public interface StoreEndpoint {
 
         @Override
         public int getConnectionCount() {
-            return 2;
+            return 4;
         }
 
         @Override

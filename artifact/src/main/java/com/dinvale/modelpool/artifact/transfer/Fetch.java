@@ -48,6 +48,9 @@ final class Fetch implements ChunkSource.Listener {
     private final PrefetchPacer prefetchPacer = new PrefetchPacer();
     private @Nullable ChunkManifest manifest;
     private ChunkPicker picker = new ChunkPicker(0);
+    /** In a swarm it is random, so that several readers of the store bring in different chunks. */
+    private int startIndex;
+
     private int stalledTicks;
     private int timeoutCount;
     /** Ticks until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
@@ -257,7 +260,7 @@ final class Fetch implements ChunkSource.Listener {
 
     private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
         if (scheme != TransferScheme.SWARM || source.getPeerAddress() == null) {
-            return picker.pickInOrder(maxCount);
+            return picker.pickInOrder(startIndex, maxCount);
         }
         List<BitSet> peerChunks = sources.stream()
                 .map(ChunkSource::getOfferedChunks)
@@ -274,6 +277,9 @@ final class Fetch implements ChunkSource.Listener {
         try {
             manifest = ChunkManifest.decodeApproved(encoded, artifact);
             picker = new ChunkPicker(manifest.getChunkCount());
+            startIndex = scheme == TransferScheme.SWARM
+                    ? ThreadLocalRandom.current().nextInt(manifest.getChunkCount()) & ~1
+                    : 0;
             stalledTicks = 0;
             entry.startWriting(manifest, downloader.getPrefaulter());
         } catch (OperationFailedException e) {

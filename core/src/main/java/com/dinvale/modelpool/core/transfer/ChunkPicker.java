@@ -22,9 +22,13 @@ public final class ChunkPicker {
         unassigned.set(0, chunkCount);
     }
 
-    /** Picks in file order, which a source that is itself fetching in that order can serve soonest. */
-    public @Nullable Range pickInOrder(int maxCount) {
-        int first = unassigned.nextSetBit(0);
+    /**
+     * Picks in file order from {@code startIndex} on, and then from the beginning. A source that is itself fetching in
+     * that order can serve these soonest.
+     */
+    public @Nullable Range pickInOrder(int startIndex, int maxCount) {
+        int first = unassigned.nextSetBit(startIndex);
+        first = first >= 0 ? first : unassigned.nextSetBit(0);
         return first < 0 ? null : assignRange(first, Math.min(maxCount, unassigned.nextClearBit(first) - first));
     }
 

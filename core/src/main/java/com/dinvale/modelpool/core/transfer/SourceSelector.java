@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
 final class SourceSelector {
     private static final int SPARE_PEERS = 2;
+    /** Store readers that replace protected seeds. With one, a surge's fetches took 52 s: journal/transfer-pacing.md. */
+    private static final int MAX_RELIEF_READERS = 4;
+
     // Costs in forwarding hops. A second upload halves the rate of two whole chains, so only a very long chain
     // branches.
     private static final int UPLOAD_COST = 512;
@@ -95,9 +98,9 @@ final class SourceSelector {
         return !listOrigins().isEmpty();
     }
 
-    /** Returns whether this fetch should read the store: nobody else does, and any whole copy is on a protected worker. */
+    /** Returns whether this fetch should read the store, because there is no whole copy or only on protected workers. */
     boolean needsStoreReader() {
-        return !hasSpareSeed() && listStoreReaders().isEmpty();
+        return !hasSpareSeed() && listStoreReaders().size() < (seeds.isEmpty() ? 1 : MAX_RELIEF_READERS);
     }
 
     private boolean hasSpareSeed() {

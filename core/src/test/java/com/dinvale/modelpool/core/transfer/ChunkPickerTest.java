@@ -10,6 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class ChunkPickerTest {
     @Test
+    void orderWrapsAroundFromTheStartIndex() {
+        ChunkPicker wrapping = new ChunkPicker(5);
+        assertThat(wrapping.pickInOrder(2, 8)).isEqualTo(new ChunkPicker.Range(2, 3));
+        assertThat(wrapping.pickInOrder(2, 8)).isEqualTo(new ChunkPicker.Range(0, 2));
+        assertThat(wrapping.pickInOrder(2, 8)).isNull();
+    }
+
+    @Test
     void picksBothChunksOfAPairInSuccession() {
         int chunkCount = 101;
         ChunkPicker picker = new ChunkPicker(chunkCount);

@@ -204,7 +204,7 @@ class TrackerTest {
         startFetches(TransferScheme.SWARM, 0, 30);
         assertThat(replies.keySet())
                 .filteredOn(id -> replies.get(id).getStorePermitted())
-                .containsExactly("worker-0");
+                .containsExactly("worker-0", "worker-1", "worker-2", "worker-3");
 
         requestSources("worker-0", createRequest(TransferScheme.SWARM).setStoreFailed(true));
         assertThat(replies.get("worker-0").getStorePermitted()).isFalse();
