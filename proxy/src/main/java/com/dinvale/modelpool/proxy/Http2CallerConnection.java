@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.client.routing.BatchingHttp2Handler;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.WireHeaders;
 import io.netty.buffer.ByteBuf;
@@ -7,43 +8,32 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection of the gRPC port, which like a gateway's also carries REST over HTTP/2. */
-final class Http2CallerConnection extends Http2ConnectionHandler implements CallerConnection {
+final class Http2CallerConnection extends BatchingHttp2Handler implements CallerConnection {
     private static final Logger LOG = LoggerFactory.getLogger(Http2CallerConnection.class);
     private static final int MAX_STREAMS = 4096;
-    /** The buffer budget bounds memory, so the windows need not. */
-    private static final int WINDOW_BYTES = 8 << 20;
-
     private static final int MAX_HEADER_BYTES = 16 << 10;
     /** Flow control holds back only DATA frames, so a caller that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
 
     private final CallerChannel caller;
     private final IntObjectMap<StreamRequest> requests = new IntObjectHashMap<>();
-    private final Runnable flushTask = this::flushWrites;
-    private @Nullable ChannelHandlerContext context;
-    private boolean flushScheduled;
 
     static CallerConnection install(CallerChannel caller) {
         Http2CallerConnection connection = new Builder(caller).build();
@@ -68,21 +58,9 @@ final class Http2CallerConnection extends Http2ConnectionHandler implements Call
         return caller;
     }
 
-    private ChannelHandlerContext getContext() {
-        return Objects.requireNonNull(context);
-    }
-
     @Override
-    public void handlerAdded(ChannelHandlerContext context) throws Exception {
-        this.context = context;
-        super.handlerAdded(context);
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) throws Exception {
-        super.channelActive(context);
-        decoder().flowController().incrementWindowSize(connection().connectionStream(), WINDOW_BYTES);
-        scheduleFlush();
+    protected void executeLater(Runnable task) {
+        caller.executeLater(task);
     }
 
     @Override
@@ -127,18 +105,6 @@ final class Http2CallerConnection extends Http2ConnectionHandler implements Call
                 Unpooled.EMPTY_BUFFER,
                 getContext().newPromise());
         scheduleFlush();
-    }
-
-    private void scheduleFlush() {
-        if (!flushScheduled) {
-            flushScheduled = true;
-            caller.executeLater(flushTask);
-        }
-    }
-
-    private void flushWrites() {
-        flushScheduled = false;
-        flush(getContext());
     }
 
     /** A stream that carries one call. */
@@ -345,11 +311,7 @@ final class Http2CallerConnection extends Http2ConnectionHandler implements Call
 
         @Override
         protected Http2CallerConnection build() {
-            Http2Connection connection = new DefaultHttp2Connection(true);
-            connection
-                    .remote()
-                    .flowController(new DefaultHttp2RemoteFlowController(
-                            connection, new UniformStreamByteDistributor(connection)));
+            Http2Connection connection = createConnection(/* server= */ true);
             connection.remote().maxActiveStreams(MAX_STREAMS);
             connection(connection);
             initialSettings(new Http2Settings()
@@ -360,7 +322,6 @@ final class Http2CallerConnection extends Http2ConnectionHandler implements Call
             // Callers whose deadlines expire reset streams at any rate.
             decoderEnforceMaxRstFramesPerWindow(0, 0);
             encoderEnforceMaxRstFramesPerWindow(0, 0);
-            gracefulShutdownTimeoutMillis(0);
             return super.build();
         }
 

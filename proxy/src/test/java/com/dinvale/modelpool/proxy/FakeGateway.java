@@ -120,6 +120,11 @@ final class FakeGateway implements AutoCloseable {
             Http2Headers headers = new DefaultHttp2Headers().status("200");
             if (path.equals("/v2/gateways")) {
                 writeReply(context, headers, Unpooled.wrappedBuffer(directory.toByteArray()));
+            } else if (request.contains("authorization", "Bearer wrong")) {
+                writeReply(
+                        context,
+                        headers.status("401").set("modelpool-reason", "UNAUTHENTICATED"),
+                        Unpooled.EMPTY_BUFFER);
             } else if (path.endsWith("/ready")) {
                 headers.set("modelpool-priority", path.contains("critical") ? "critical" : "bulk")
                         .setLong("modelpool-deadline-us", 1000 * deadlineMillis)

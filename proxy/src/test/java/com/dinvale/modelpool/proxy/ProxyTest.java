@@ -307,6 +307,18 @@ class ProxyTest {
     }
 
     @Test
+    void learnsADeadlineAlthoughAnotherCallerHasAWrongKey() {
+        first.deadlineMillis = 300;
+        startProxy(first);
+        first.holding = true;
+        assertThat(sendRequest(createInference("critical", "{}").header("Authorization", "Bearer wrong"))
+                        .join()
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(infer("critical", "{}").body()).contains("within 300 ms");
+    }
+
+    @Test
     void withoutAGatewayIsUnreadyAndRefusesAtOnce() {
         startProxy(first);
         assertThat(sendRequest(createRequest("/v2/health/ready")).join().statusCode())

@@ -4,19 +4,14 @@ import com.dinvale.modelpool.api.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.List;
@@ -25,9 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 connection to a gateway, and whether it answers. Confined to the event loop of its lane. */
-final class GatewayConnection extends Http2ConnectionHandler {
+final class GatewayConnection extends BatchingHttp2Handler {
     private static final Thresholds THRESHOLDS = Thresholds.DEFAULT;
-    private static final int WINDOW_BYTES = 8 << 20;
     /** A connection is replaced before its stream ids run out. */
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 16;
 
@@ -45,12 +39,9 @@ final class GatewayConnection extends Http2ConnectionHandler {
     private final Scheduler clock;
 
     private final IntObjectMap<Exchange> exchanges = new IntObjectHashMap<>();
-    private final Runnable flushTask = this::flushWrites;
-    private @Nullable ChannelHandlerContext context;
     private boolean established;
     private boolean retired;
     private boolean closed;
-    private boolean flushScheduled;
     private boolean pingPending;
     private long quietSinceNanos;
     private long silenceNanos;
@@ -62,7 +53,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
 
     private GatewayConnection(
             Builder builder, Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-        super(decoder, encoder, settings, /* decoupleCloseAndGoAway= */ true);
+        super(decoder, encoder, settings);
         listener = builder.listener;
         clock = builder.clock;
         FrameListener frameListener = new FrameListener();
@@ -121,25 +112,13 @@ final class GatewayConnection extends Http2ConnectionHandler {
         return true;
     }
 
-    private ChannelHandlerContext getContext() {
-        return Objects.requireNonNull(context);
-    }
-
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) throws Exception {
-        this.context = context;
-        super.handlerAdded(context);
-    }
-
     @Override
     public void channelActive(ChannelHandlerContext context) throws Exception {
         if (closed) {
             context.close();
-            return;
+        } else {
+            super.channelActive(context);
         }
-        super.channelActive(context);
-        decoder().flowController().incrementWindowSize(connection().connectionStream(), WINDOW_BYTES);
-        scheduleFlush();
     }
 
     @Override
@@ -183,8 +162,8 @@ final class GatewayConnection extends Http2ConnectionHandler {
         closed = true;
         retire(cause);
         List.copyOf(exchanges.values()).forEach(exchange -> loseExchange(exchange.streamId, cause, true));
-        if (context != null) {
-            context.close();
+        if (hasChannel()) {
+            getContext().close();
         }
     }
 
@@ -198,10 +177,10 @@ final class GatewayConnection extends Http2ConnectionHandler {
     }
 
     private void closeIfUnused() {
-        if (retired && exchanges.isEmpty() && context == null) {
+        if (retired && exchanges.isEmpty() && !hasChannel()) {
             closed = true;
         } else if (retired && exchanges.isEmpty()) {
-            getContext().executor().execute(() -> closeConnection("retired"));
+            executeLater(() -> closeConnection("retired"));
         }
     }
 
@@ -247,18 +226,6 @@ final class GatewayConnection extends Http2ConnectionHandler {
         }
     }
 
-    private void scheduleFlush() {
-        if (!flushScheduled) {
-            flushScheduled = true;
-            getContext().executor().execute(flushTask);
-        }
-    }
-
-    private void flushWrites() {
-        flushScheduled = false;
-        flush(getContext());
-    }
-
     private void loseExchange(int streamId, String cause, boolean reachedGateway) {
         Exchange exchange = exchanges.remove(streamId);
         if (exchange != null) {
@@ -271,7 +238,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
         exchanges.remove(exchange.streamId);
         if (connection().stream(exchange.streamId).state() == Http2Stream.State.OPEN) {
             // Refused before the whole request was sent.
-            getContext().executor().execute(() -> cancelStream(exchange.streamId));
+            executeLater(() -> cancelStream(exchange.streamId));
         }
         exchange.finishResponse();
     }
@@ -362,11 +329,7 @@ final class GatewayConnection extends Http2ConnectionHandler {
 
         @Override
         protected GatewayConnection build() {
-            Http2Connection connection = new DefaultHttp2Connection(false);
-            UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
-            distributor.minAllocationChunk(16 << 10);
-            connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
-            connection(connection);
+            connection(createConnection(/* server= */ false));
             initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES));
             // The timeout differs in every request, so indexing it would evict the fields that repeat.
             headerSensitivityDetector((name, value) -> WireHeaders.TIMEOUT.contentEquals(name));

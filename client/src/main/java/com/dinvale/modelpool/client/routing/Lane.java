@@ -29,6 +29,7 @@ final class Lane {
     private static final long PROFILE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MAX_MODEL_STATES = 10_000;
+    private static final Set<Reason> KEY_REASONS = Set.of(Reason.UNAUTHENTICATED, Reason.FORBIDDEN);
 
     private final EventLoop loop;
     private final RouterSettings settings;
@@ -160,6 +161,9 @@ final class Lane {
                     model.nextProfileNanos = nowNanos + PROFILE_LIFETIME_NANOS;
                 } else if (failure != null && failure.reason() == Reason.UNKNOWN_MODEL) {
                     profiles.remove(name);
+                } else if (failure != null && KEY_REASONS.contains(failure.reason())) {
+                    // One caller's wrong key must not keep the profile from the others.
+                    model.nextProfileNanos = nowNanos;
                 }
             }
 
