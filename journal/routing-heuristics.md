@@ -56,4 +56,7 @@ bursts of ten, log-normal service times, 16 gateways on a noisy network; scale 0
 | Hedge every attempt of a replica that fails a probe | Each attempt has its own probe |
 | A limit on waiting calls; a second timer for stalled loads; the extension of late timers | Covered by the limit on admitted calls, the leader's block and the pause-aware clock |
 
+Two variants for standard requests gained nothing and were not kept: forgetting a report of busy slots sooner, and asking for a start where one attempt is expected ahead. The small models'
+p99 was 27 ms either way. It is 40 ms if the busiest of them has ten replicas instead of 16, so that goal also depends on placement.
+
 I removed the sixteenth of slack and the estimate for late attempts too, because the four workloads showed nothing. Two new tests, with 16 slots per replica and with varying request sizes, brought both back. So "no gain" above means on these workloads only.

@@ -17,7 +17,7 @@ Hedging on CPU time (`hedging.md`) saves each request, but at 61 ms, and a tenth
 
 An execution is late beyond 1.25 mean service times, or when it is hedged for silence or lost time. Peers are the replicas of the same digest, so a slower canary is not avoided.
 
-After 1 to 2 s the replica gets traffic again, on trial. Each trial costs a slow request, so the interval doubles up to 32 s, and a replica on trial is hedged as soon as its result is due.
+After 1 to 2 s, or 4 to 8 s after a stall, the replica gets traffic again, on trial. Each trial costs a slow request, so the interval doubles up to 32 s, and a replica on trial is hedged as soon as its result is due.
 
 ## Measurements
 
@@ -32,3 +32,19 @@ Virtual time (`SlowReplicaTest`): 80 replicas, four gateways, 1,500 requests/s o
 
 The last row misses 99.99%. Until a replica has been late twice, its requests look exactly like long ones, and those 12 requests are lost. From 2 s on, none is. Without hedges on trial, 0.11% are lost from then on.
 Without the doubling, the 99.8th percentile stays at 61 ms.
+
+I first waited 1 to 2 s, which passed all of the above. It was too short for a harder case: the whole month-end pool with short random stalls on every worker (p99 36 ms), and 40 of the 160 receipt
+replicas stopped for 50 or 90 of every 100 ms. Every gateway tries every slow replica, so the trials alone were over 1% of the requests.
+
+| First interval at most | Receipt p99 from 2 s after the slowdown, 50 / 90 ms stopped | Invoices/s in a pool with 15 ms stalls and no slow worker |
+|---|---|---|
+| 0.2.1, no steering | 57 / 56 ms | |
+| 2 s | 49 / 48 ms | 5,729 |
+| 2 s, growing fourfold | 51 / 46 ms | 5,730 |
+| 8 s | 42 / 40 ms | 5,693 |
+| 16 s | 41 / 39 ms | 5,684 |
+| 8 s, and odds of 5,000 instead of 1,000 | 50 / 48 ms | 5,726 |
+| **8 s after a stall, else 2 s** | 41 / 40 ms | 5,698 |
+
+Eight seconds for all also lengthened the false verdicts with log-normal service times, which put 2.5% of those requests on shared slots instead of 1%. Higher odds cured that and lost the gain, because
+each gateway then needs one more slow request per replica. A stall is a late execution that its CPU time does not explain, so it is never a large request.

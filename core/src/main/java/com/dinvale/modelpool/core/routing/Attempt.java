@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
+import com.dinvale.modelpool.core.routing.health.Pace;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.SlotReport;
 import com.dinvale.modelpool.core.routing.selection.Target;
@@ -43,7 +44,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     private boolean overdue;
 
     private boolean cancelled;
-    private boolean latenessRecorded;
+    private boolean paceRecorded;
     private Scheduler.@Nullable Timer timer;
 
     Attempt(Call<P> call, ModelRoute<P> route, Target target, long nowNanos) {
@@ -139,7 +140,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
                 progress == null || progress.getWaiting() ? probedNanos - expectedStartNanos : progress.getRunNanos();
         boolean losing = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
         if (progress != null && progress.getRunNanos() > (losing ? 0 : peers.getLateNanos())) {
-            recordLateness(true);
+            recordPace(losing ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
         }
         if (losing) {
             if (progress != null && progress.getWaiting()) {
@@ -157,7 +158,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     }
 
     private void onSilence() {
-        recordLateness(true);
+        recordPace(Pace.STALLED);
         replica.health.markSuspect();
         markOverdue();
     }
@@ -168,10 +169,10 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         call.onAttemptOverdue();
     }
 
-    private void recordLateness(boolean late) {
-        if (!latenessRecorded) {
-            latenessRecorded = true;
-            replica.health.recordLateness(late);
+    private void recordPace(Pace pace) {
+        if (!paceRecorded) {
+            paceRecorded = true;
+            replica.health.recordPace(pace);
         }
     }
 
@@ -203,7 +204,8 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
-            recordLateness(serviceNanos + completed.getPreemptedNanos() > replica.health.peers.getLateNanos());
+            recordPace(replica.health.peers.classifyPace(
+                    serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
             replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
             model.serviceTime.addSample(serviceNanos);
             route.statistics.recordServiceTime(serviceNanos);

@@ -85,6 +85,21 @@ class SlowReplicaTest {
     }
 
     @Test
+    void workersThatStallAreNotTriedAgainForSeconds() {
+        startReceipts(0);
+        for (ModelProcess process : selectVictims()) {
+            process.slowdown = 3;
+            process.cpuShare = 1 / 3.0;
+        }
+        pool.clock.advanceBy(SECOND);
+        long hedgedCount = pool.countAttempts("model", AttemptEvent.HEDGED);
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED) - hedgedCount)
+                .isLessThan(hedgedCount / 2);
+    }
+
+    @Test
     void recoveredWorkersAreUsedAgain() {
         startReceipts(0);
         selectVictims().forEach(process -> process.slowdown = 3);

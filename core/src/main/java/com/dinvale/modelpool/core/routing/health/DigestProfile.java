@@ -34,6 +34,16 @@ public final class DigestProfile {
         return (long) (THRESHOLDS.lateFactor() * (double) serviceTime.getMeanNanos()) + MILLISECOND;
     }
 
+    /** Returns the pace of an execution that has received {@code cpuNanos} in {@code elapsedNanos}. */
+    public Pace classifyPace(long elapsedNanos, long cpuNanos) {
+        if (elapsedNanos <= getLateNanos()) {
+            return Pace.TIMELY;
+        }
+        return (double) elapsedNanos > THRESHOLDS.lateFactor() * (double) convertToServiceNanos(cpuNanos)
+                ? Pace.STALLED
+                : Pace.LATE;
+    }
+
     /**
      * Counts an execution, and returns the logarithm of how much likelier its lateness is on a slow replica than on the
      * peers. Where request sizes vary, many executions are late, so each proves little; one alone never suffices.

@@ -61,13 +61,13 @@ public final class ReplicaHealth {
         return avoidanceNanos > 0;
     }
 
-    public void recordLateness(boolean late) {
-        slowEvidence = Math.clamp(slowEvidence + peers.weighExecution(late), 0, SLOW_EVIDENCE);
+    public void recordPace(Pace pace) {
+        slowEvidence = Math.clamp(slowEvidence + peers.weighExecution(pace != Pace.TIMELY), 0, SLOW_EVIDENCE);
         if (slowEvidence == 0) {
             avoidanceNanos = 0;
         } else if (slowEvidence == SLOW_EVIDENCE && !slow) {
-            avoidanceNanos =
-                    Math.clamp(2 * avoidanceNanos, THRESHOLDS.firstAvoidanceNanos(), THRESHOLDS.maxAvoidanceNanos());
+            long minNanos = pace == Pace.STALLED ? THRESHOLDS.stallAvoidanceNanos() : THRESHOLDS.firstAvoidanceNanos();
+            avoidanceNanos = Math.clamp(2 * avoidanceNanos, minNanos, THRESHOLDS.maxAvoidanceNanos());
             // The jitter spreads the trials of replicas that became slow together.
             model.gateway.scheduler.schedule(
                     avoidanceNanos / 2 + model.gateway.random.nextLong(avoidanceNanos / 2), () -> setSlow(false));

@@ -66,7 +66,7 @@ public final class ModelContext {
 
     /** An attempt has lost its whole tolerance to other models that outrank this one. */
     public void recordStarvation(long nowNanos) {
-        starvedUntilNanos = nowNanos + THRESHOLDS.firstAvoidanceNanos();
+        starvedUntilNanos = nowNanos + 2 * policy.getDeadlineNanos();
     }
 
     public boolean isStarved(long nowNanos) {

@@ -17,6 +17,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param maxConsecutiveFailures failures that eject a replica, which would otherwise attract traffic by failing fast
  * @param slowOdds a replica is slow when its late executions are this much likelier on a slow replica than on its peers
  * @param firstAvoidanceNanos a slow replica is used last for this long, and twice as long after each failed trial
+ * @param stallAvoidanceNanos the first such time after a stall, which unlike a long execution cannot be a large request
  * @param maxAvoidanceNanos the limit of that time, and so of the delay until a recovered replica is used again
  * @param maxExecutions attempts of one request that workers may have executed; refused ones do not count
  * @param maxModelFailures how many of those may fail in the model, which bounds the replicas that one input crashes
@@ -53,6 +54,7 @@ public record RoutingThresholds(
         int maxConsecutiveFailures,
         double slowOdds,
         long firstAvoidanceNanos,
+        long stallAvoidanceNanos,
         long maxAvoidanceNanos,
         int maxExecutions,
         int maxModelFailures,
@@ -91,6 +93,7 @@ public record RoutingThresholds(
             /* maxConsecutiveFailures= */ 3,
             /* slowOdds= */ 1000,
             /* firstAvoidanceNanos= */ 2 * SECOND,
+            /* stallAvoidanceNanos= */ 8 * SECOND,
             /* maxAvoidanceNanos= */ 32 * SECOND,
             /* maxExecutions= */ 6,
             /* maxModelFailures= */ 2,
