@@ -1,7 +1,10 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A model of a worker's or gateway's link to the leader, with the heartbeats and timeouts of the real one. */
@@ -80,6 +83,11 @@ final class ControlLink {
             this.leader = leader;
             upstream = node.world.network.new Stream(process, leader.process);
             downstream = node.world.network.new Stream(leader.process, process);
+        }
+
+        /** The node notices at its next tick. */
+        void closeFromLeader() {
+            downstream.sendMessage(() -> silentTicks = SILENCE_TIMEOUT_TICKS);
         }
 
         void sendToNode(ControllerMessage message) {

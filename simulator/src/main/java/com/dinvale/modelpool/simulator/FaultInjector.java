@@ -3,6 +3,10 @@ package com.dinvale.modelpool.simulator;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.*;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Injects random faults, each of which ends after a random time, or when {@link #endFaults} is called. */
 final class FaultInjector {
@@ -83,6 +87,24 @@ final class FaultInjector {
             startNode(restarted);
             scheduleRepair(4 * World.SECOND, () -> changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, -1));
         });
+    }
+
+    /** Asks the leader to empty {@code worker}, as SIGTERM does, and then restarts it. */
+    void terminateWorker(WorkerNode worker) {
+        faultCount++;
+        world.traceEvent(() -> worker.id + " terminates");
+        worker.startTermination();
+        scheduleRepair(() -> {
+            worker.killProcess();
+            startNode(worker);
+        });
+    }
+
+    void injectStoreOutage() {
+        faultCount++;
+        world.traceEvent(() -> "the store is down");
+        world.storeDown = true;
+        scheduleRepair(() -> world.storeDown = false);
     }
 
     private void killNode(Node node) {

@@ -132,9 +132,9 @@ final class Leader implements PolicyLog, LeaderHost {
                     .build());
         }
         NodeHello.Builder hello = NodeHello.newBuilder().setNodeId(id);
-        if (session.node instanceof WorkerNode) {
+        if (session.node instanceof WorkerNode worker) {
             pinnedChecker.recordNewSession(id);
-            hello.setWorker(WorkerNode.SPEC.toBuilder().setLinkAddress(id).setArtifactAddress(id));
+            hello.setWorker(worker.spec);
         }
         core.onSessionOpened(hello.build());
     }
@@ -209,6 +209,7 @@ final class Leader implements PolicyLog, LeaderHost {
     public void closeSession(String nodeId) {
         ControlLink.Session session = sessions.get(nodeId);
         if (session != null) {
+            session.closeFromLeader();
             closeSession(session);
         }
     }

@@ -1,7 +1,13 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Priority;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
@@ -48,9 +54,7 @@ final class Operator {
     void applyPool(List<ModelPolicy> models) {
         submitChange(
                 "apply",
-                policy -> policy.toBuilder().clearModels().addAllModels(models).build(),
-                List.of(),
-                _ -> {});
+                policy -> policy.toBuilder().clearModels().addAllModels(models).build());
     }
 
     void applyRandomChange() {
@@ -59,23 +63,17 @@ final class Operator {
                 changeModel(
                         "set quota",
                         world.selectRandom(OTHER_MODELS),
-                        model -> model.setQuotaRate(drawRate()).setQuotaBurst(drawBurst()),
-                        new ArrayList<>(),
-                        _ -> {});
+                        model -> model.setQuotaRate(drawRate()).setQuotaBurst(drawBurst()));
             case 1 ->
                 changeModel(
                         "roll out",
                         world.drawChance(0.5) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS),
-                        this::approveDigest,
-                        new ArrayList<>(),
-                        _ -> {});
+                        this::approveDigest);
             case 4 ->
                 changeModel(
                         "start a canary",
                         world.drawChance(0.5) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS),
-                        this::startCanary,
-                        new ArrayList<>(),
-                        _ -> {});
+                        this::startCanary);
             default ->
                 revokeDigests(world.drawChance(0.2) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS), _ -> {});
         }
@@ -119,6 +117,10 @@ final class Operator {
         return world.selectRandom(List.of(1.0, 4.0, 10.0, 30.0, 100.0));
     }
 
+    void changeModel(String action, String name, UnaryOperator<ModelPolicy.Builder> change) {
+        changeModel(action, name, change, List.of(), _ -> {});
+    }
+
     private void changeModel(
             String action,
             String name,
@@ -137,6 +139,10 @@ final class Operator {
                         .build(),
                 revoked,
                 onAcknowledged);
+    }
+
+    void submitChange(String summary, UnaryOperator<Policy> change) {
+        submitChange(summary, change, List.of(), _ -> {});
     }
 
     private void submitChange(

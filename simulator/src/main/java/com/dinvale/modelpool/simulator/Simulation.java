@@ -9,6 +9,10 @@ import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,7 @@ public final class Simulation {
     private static final List<Integer> GATEWAY_COUNTS = List.of(1, 2, 3, 3, 3, 4, 4, 5);
     private static final int LARGE_GATEWAY_COUNT = 9;
     private static final int WORKER_COUNT = 5;
+    private static final double PLACEMENT_RUN_CHANCE = 0.02;
 
     /** {@code violation} is null if every promise held. */
     public record Result(
@@ -67,6 +72,10 @@ public final class Simulation {
     }
 
     private void runPhases() {
+        if (world.bug == PlantedBug.NONE && world.drawChance(PLACEMENT_RUN_CHANCE)) {
+            new PlacementRun(world, operator, faults).runPhases();
+            return;
+        }
         // A run with workers costs several times as much, and the lease and the quotas do not depend on them.
         int workerCount = world.drawChance(0.125) ? WORKER_COUNT : 0;
         boolean hasBusyModel = workerCount == 0 && world.drawChance(0.125);

@@ -1,25 +1,34 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.SourceRequest;
+import com.dinvale.modelpool.api.proto.TrackerRequest;
+import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.*;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A worker: the production {@link WorkerCore} over modelled model processes. A result is the digest and the input. */
 final class WorkerNode extends Node {
     static final long MODEL_BYTES = 1 << 20;
     static final long SERVICE_NANOS = 30 * World.MILLISECOND;
-    static final WorkerSpec SPEC = WorkerSpec.newBuilder()
-            .setSlotCount(2)
-            .setMemoryBytes(2 * MODEL_BYTES)
-            .setMaxModels(2)
-            .build();
 
     /** What can go wrong with one execution. */
     private enum Fault {
@@ -34,16 +43,33 @@ final class WorkerNode extends Node {
     /** Whether most executions on this worker have a fault. */
     boolean faulty;
 
-    private final Set<String> cachedDigests = new HashSet<>();
+    /** May be replaced before the worker starts. */
+    WorkerSpec spec;
+
+    private final SequencedSet<String> cachedDigests = new LinkedHashSet<>();
     private @Nullable Incarnation incarnation;
 
     WorkerNode(World world, String id) {
         super(world, id);
+        spec = WorkerSpec.newBuilder()
+                .setLinkAddress(id)
+                .setArtifactAddress(id)
+                .setSlotCount(2)
+                .setMemoryBytes(2 * MODEL_BYTES)
+                .setMaxModels(2)
+                .build();
     }
 
     @Nullable
     WorkerCore<String> getCore() {
         return incarnation == null ? null : incarnation.core;
+    }
+
+    void startTermination() {
+        Incarnation current = incarnation;
+        if (current != null) {
+            current.process.deliverMessage(current.core::startTermination);
+        }
     }
 
     void wipeDisk() {
@@ -71,7 +97,7 @@ final class WorkerNode extends Node {
             link = new ControlLink(process, this);
             core = new WorkerCore<>(
                     id,
-                    SPEC,
+                    spec,
                     process,
                     this,
                     this,
@@ -86,6 +112,42 @@ final class WorkerNode extends Node {
         @Override
         public void onWelcome() {
             core.onLeaderWelcome();
+            sendTrackerRequest(TrackerRequest.newBuilder().addAllCachedDigests(cachedDigests));
+        }
+
+        private void sendTrackerRequest(TrackerRequest.Builder request) {
+            link.sendMessage(NodeMessage.newBuilder().setTracker(request));
+        }
+
+        @Override
+        public void prefetchArtifact(ApprovedArtifact artifact) {
+            fetchArtifact(artifact.getDigest(), _ -> {});
+        }
+
+        /** A full cache drops its oldest artifact. */
+        private void fetchArtifact(String digest, Consumer<Boolean> onEnded) {
+            if (cachedDigests.contains(digest)) {
+                onEnded.accept(true);
+                return;
+            }
+            sendTrackerRequest(TrackerRequest.newBuilder()
+                    .addFetches(SourceRequest.newBuilder().setDigest(digest).setScheme(TransferScheme.CHAIN)));
+            process.schedule(world.random.nextLong(400 * World.MILLISECOND), () -> {
+                boolean fetched = Defect.parseDigest(digest) != Defect.UNFETCHABLE
+                        && (!world.storeDown
+                                || world.workers.stream().anyMatch(worker -> worker.cachedDigests.contains(digest)));
+                TrackerRequest.Builder request = TrackerRequest.newBuilder();
+                if (!fetched) {
+                    request.addDroppedDigests(digest);
+                } else if (cachedDigests.add(digest)) {
+                    request.addCachedDigests(digest);
+                }
+                if (cachedDigests.size() * MODEL_BYTES > Math.max(spec.getCacheBytes(), 4 * spec.getMemoryBytes())) {
+                    request.addDroppedDigests(cachedDigests.removeFirst());
+                }
+                sendTrackerRequest(request);
+                onEnded.accept(fetched);
+            });
         }
 
         @Override
@@ -108,20 +170,24 @@ final class WorkerNode extends Node {
         @Override
         public Instance<String> createInstance(
                 ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
-            return new ModelProcess(model.getName(), artifact.getDigest(), events);
+            return new ModelProcess(model, artifact.getDigest(), events);
         }
 
         private final class ModelProcess implements Instance<String> {
             private final String model;
             private final String digest;
+            private final long memoryBytes;
+            private final Defect defect;
             private final Events events;
             private final List<TimedExecution> executions = new ArrayList<>();
             private BitSet exclusiveSlots = new BitSet();
             private long stalledUntilNanos;
             private boolean stopped;
 
-            ModelProcess(String model, String digest, Events events) {
-                this.model = model;
+            ModelProcess(ModelPolicy policy, String digest, Events events) {
+                model = policy.getName();
+                memoryBytes = policy.getMemoryBytes();
+                defect = Defect.parseDigest(digest);
                 this.digest = digest;
                 this.events = events;
             }
@@ -129,18 +195,33 @@ final class WorkerNode extends Node {
             @Override
             public void startProcess() {
                 modelProcesses.add(this);
-                if (modelProcesses.size() * MODEL_BYTES > SPEC.getMemoryBytes()) {
+                if (modelProcesses.stream()
+                                .mapToLong(other -> other.memoryBytes)
+                                .sum()
+                        > spec.getMemoryBytes()) {
                     throw new ViolationException(
                             "P6", id + " runs " + modelProcesses.size() + " model processes, which exceed its memory");
                 }
-                runUnlessStopped(
-                        cachedDigests.contains(digest) ? 0 : world.random.nextLong(400 * World.MILLISECOND), () -> {
-                            cachedDigests.add(digest);
-                            events.onLoading();
-                            runUnlessStopped(
-                                    300 * World.MILLISECOND,
-                                    () -> events.onReady(ModelSignature.getDefaultInstance(), SERVICE_NANOS));
-                        });
+                runUnlessStopped(world.random.nextLong(100 * World.MILLISECOND), () -> {
+                    events.onStarted();
+                    fetchArtifact(digest, fetched -> runUnlessStopped(0, () -> loadModel(fetched)));
+                });
+            }
+
+            /** A model with less memory than its artifact's size does not load. */
+            private void loadModel(boolean fetched) {
+                if (!fetched) {
+                    events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "injected");
+                    return;
+                }
+                events.onLoading();
+                runUnlessStopped(defect == Defect.HANGING ? 20 * World.SECOND : 300 * World.MILLISECOND, () -> {
+                    if (defect == Defect.UNLOADABLE || defect == Defect.HANGING || memoryBytes < MODEL_BYTES) {
+                        events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "injected");
+                    } else {
+                        events.onReady(defect.createSignature(), SERVICE_NANOS);
+                    }
+                });
             }
 
             @Override
@@ -171,9 +252,11 @@ final class WorkerNode extends Node {
                             id + " executes " + model + " on slot " + slotIndex + ", which is "
                                     + (reserved ? "reserved" : "busy"));
                 }
-                Fault fault = world.drawChance(faulty ? 0.7 : world.unusualRequestChance / 8)
-                        ? world.selectRandom(List.of(Fault.values()))
-                        : null;
+                Fault fault = defect == Defect.REJECTING
+                        ? Fault.INVALID_INPUT
+                        : world.drawChance(faulty ? 0.7 : world.unusualRequestChance / 8)
+                                ? world.selectRandom(List.of(Fault.values()))
+                                : null;
                 Completed.Status status = switch (fault) {
                     case INVALID_INPUT -> Completed.Status.INVALID_INPUT;
                     case ERROR -> Completed.Status.MODEL_FAILED;

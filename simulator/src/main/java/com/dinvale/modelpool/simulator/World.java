@@ -2,6 +2,10 @@ package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.core.VirtualScheduler;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,6 +33,9 @@ final class World {
 
     /** The chance that a request does something unusual, such as cancelling or crashing its model. */
     double unusualRequestChance;
+
+    /** Artifacts that no worker has cannot be fetched. */
+    boolean storeDown;
 
     long eventCount;
 

@@ -31,6 +31,7 @@ public final class DemandRules {
     /** Returns whether the model lacks slots, and may search for more replicas now. */
     public static boolean canGrow(ModelState model, long nowNanos) {
         return model.getSlots().isBelowTarget()
+                && model.hasTarget()
                 && model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) >= 0
                 && !model.isDemandRefused(nowNanos);
     }
