@@ -6,6 +6,9 @@ import com.dinvale.modelpool.gateway.backend.RoutingMetrics;
 import com.dinvale.modelpool.gateway.coordination.GatewayCoordination;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
 import com.dinvale.modelpool.gateway.frontend.Warmup;
+import com.dinvale.modelpool.gateway.telemetry.AccessLog;
+import com.dinvale.modelpool.gateway.telemetry.CallRecord;
+import com.dinvale.modelpool.gateway.telemetry.CallSpans;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
@@ -14,11 +17,15 @@ import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +39,7 @@ public final class GatewayNode implements RunningNode {
     private final GatewayCoordination coordination;
     private final RoutingBackend backend;
     private final Frontend frontend;
+    private final @Nullable CallSpans spans;
 
     /** Returns once the gateway listens on all of its ports. */
     public static GatewayNode start(NodeSettings node, GatewaySettings settings) {
@@ -50,6 +58,7 @@ public final class GatewayNode implements RunningNode {
         this.loop = loop;
         this.ioLoops = ioLoops;
         this.settings = settings;
+        spans = settings.exportsSpans() ? new CallSpans(Map.of()) : null;
         Transport transport = new Transport(loop, node.security(), ioLoops);
         coordination = loop.callAndWait(() -> new GatewayCoordination(
                 transport, node, settings.linkPort(), settings.grpcPort(), settings.controllers(), settings.routing()));
@@ -74,6 +83,7 @@ public final class GatewayNode implements RunningNode {
                                         backend::isReady,
                                         registry -> bindMeters(unboundMeters, registry)))));
         unboundMeters.add(frontend);
+        frontend.setCallListeners(createCallListeners());
         loop.execute(() -> coordination.setPeerReturnListener(frontend::rebalanceConnections));
         Thread.ofPlatform()
                 .name("warm-up-client")
@@ -84,6 +94,18 @@ public final class GatewayNode implements RunningNode {
                         settings.warmupLimit(),
                         () -> loop.execute(backend::markWarmedUp)));
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
+    }
+
+    private List<Consumer<CallRecord>> createCallListeners() {
+        List<Consumer<CallRecord>> listeners = new ArrayList<>();
+        Double accessLogRatio = settings.accessLogRatio();
+        if (accessLogRatio != null) {
+            listeners.add(new AccessLog(accessLogRatio));
+        }
+        if (spans != null) {
+            listeners.add(spans);
+        }
+        return listeners;
     }
 
     /** Binds each one once, because the registry warns about a meter that it has already. */
@@ -106,6 +128,9 @@ public final class GatewayNode implements RunningNode {
             LOG.warn("requests that were open after the drain timeout of {} got a fallback", settings.drainTimeout());
         }
         frontend.close();
+        if (spans != null) {
+            spans.close();
+        }
         loop.execute(coordination::close);
         loop.close();
         ioLoops.close();

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.core.routing.RoutingOptions;
 import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that only a gateway has.
@@ -13,6 +14,8 @@ import java.util.List;
  * @param maxConnectionAge after which a client is asked to reconnect; zero for no limit
  * @param criticalIoThreads with 0, critical models share the bulk threads
  * @param bulkIoThreads with 0, the routing thread does their work
+ * @param accessLogRatio the share of timely results in the access log; null turns that log off
+ * @param exportsSpans whether the {@code OTEL_*} variables ask for spans
  * @param drainDelay how long the gateway serves while it is unready, after SIGTERM
  * @param drainTimeout the longest wait for admitted requests after SIGTERM
  * @param warmupLimit the longest time spent on compiling the request path before the gateway is ready
@@ -26,6 +29,8 @@ public record GatewaySettings(
         int criticalIoThreads,
         int bulkIoThreads,
         RoutingOptions routing,
+        @Nullable Double accessLogRatio,
+        boolean exportsSpans,
         Duration drainDelay,
         Duration drainTimeout,
         Duration warmupLimit) {}

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.gateway.frontend.KeyMode;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +20,10 @@ import picocli.CommandLine.Option;
 @Command(name = "gateway", description = "Run a gateway, which admits inference requests and routes them to workers.")
 public final class GatewayCommand extends NodeCommand {
     private static final int MAX_IO_THREADS = 64;
+
+    /** Without one of these, the OpenTelemetry SDK is not even loaded. */
+    private static final List<String> SPAN_VARIABLES =
+            List.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_TRACES_EXPORTER");
 
     @Mixin
     LinkOptions links = new LinkOptions(8002);
@@ -68,6 +73,15 @@ public final class GatewayCommand extends NodeCommand {
             description = "Whether an overdue attempt is repeated on another worker (default: ${DEFAULT-VALUE}).")
     boolean hedging = true;
 
+    /** Off by default, because an overload then writes 20 lines a second per model: journal/request-tracing.md. */
+    @Option(
+            names = "--access-log",
+            paramLabel = "RATIO",
+            description = "Log each request that is late or gets no result, and this share of the others, from 0 to 1"
+                    + " (default: no access log).")
+    @Nullable
+    Double accessLogRatio;
+
     @Option(
             names = "--drain-delay",
             paramLabel = "DURATION",
@@ -94,6 +108,9 @@ public final class GatewayCommand extends NodeCommand {
 
     @Override
     RunningNode startNode(NodeSettings settings) {
+        if (accessLogRatio != null && !(accessLogRatio >= 0 && accessLogRatio <= 1)) {
+            throw new InvalidInputException("--access-log is " + accessLogRatio + "; expected 0 to 1");
+        }
         return GatewayNode.start(
                 settings,
                 new GatewaySettings(
@@ -106,6 +123,8 @@ public final class GatewayCommand extends NodeCommand {
                                 "--critical-io-threads", Objects.requireNonNullElse(criticalIoThreads, ioThreads)),
                         checkThreadCount("--io-threads", ioThreads),
                         new RoutingOptions(settings.id(), hedging),
+                        accessLogRatio,
+                        SPAN_VARIABLES.stream().anyMatch(System.getenv()::containsKey),
                         drainDelay,
                         drainTimeout,
                         warmupLimit));

@@ -73,7 +73,7 @@ final class ClientConnection implements Executor {
     private boolean throttled;
     private boolean blocked;
 
-    ClientConnection(ClientListener.Accepted accepted, Protocol protocol, boolean multiplexed) {
+    ClientConnection(AcceptedConnection accepted, Protocol protocol, boolean multiplexed) {
         state = accepted.state();
         channel = accepted.channel();
         loop = accepted.loop();

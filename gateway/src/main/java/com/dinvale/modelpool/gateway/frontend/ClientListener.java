@@ -38,20 +38,13 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
     private static final ChannelOption<Integer> IPV6_MINHOPCOUNT =
             new IntegerUnixChannelOption("IPV6_MINHOPCOUNT", 41, 73);
 
-    /** A connection that is ready for its protocol, on {@code loop}. A handshake loop has no {@code loopClass}. */
-    record Accepted(
-            FrontendState state,
-            Channel channel,
-            ConnectionLoop loop,
-            @Nullable TrafficClass loopClass) {}
-
     /** @param installer adds the protocol's handlers to a connection */
     record Port(
             Address address,
             TlsCredentials.Usage usage,
             AtomicInteger connectionCount,
             int maxConnections,
-            Consumer<Accepted> installer) {}
+            Consumer<AcceptedConnection> installer) {}
 
     private final FrontendState state;
     private final @Nullable TlsCredentials credentials;
@@ -105,7 +98,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
             register(
                     channel,
                     target.loop,
-                    () -> port.installer().accept(new Accepted(state, channel, target, TrafficClass.BULK)));
+                    () -> port.installer().accept(new AcceptedConnection(state, channel, target, TrafficClass.BULK)));
         } else {
             TlsCredentials tls = credentials;
             HandshakeQueue queue = handshakeQueues.get(nextQueueIndex);
@@ -117,7 +110,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
                             channel,
                             () -> tls.createHandler(port.usage(), channel.alloc()),
                             () -> port.installer()
-                                    .accept(new Accepted(state, channel, state.getLoop(queue.loop), null))));
+                                    .accept(new AcceptedConnection(state, channel, state.getLoop(queue.loop), null))));
         }
     }
 

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
+import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -42,7 +44,11 @@ public final class Frontend implements MeterBinder, AutoCloseable {
     /** Opens both ports. {@code endpoints} gets the HTTP requests that are not for a model or for server metadata. */
     public static Frontend start(
             Transport transport, InferenceBackend backend, Settings settings, HttpHandler endpoints) {
-        return new Frontend(transport, new FrontendState(transport, backend, settings), settings, endpoints);
+        return new Frontend(
+                transport,
+                new FrontendState(transport, backend, settings.keyMode(), settings.maxConnectionAge()),
+                settings,
+                endpoints);
     }
 
     Frontend(Transport transport, FrontendState state, Settings settings, HttpHandler endpoints) {
@@ -89,6 +95,11 @@ public final class Frontend implements MeterBinder, AutoCloseable {
 
     public int getGrpcPort() {
         return grpcListener.getPortNumber();
+    }
+
+    /** Each of {@code listeners} gets every inference call at its terminal reply, on the call's event loop. */
+    public void setCallListeners(List<Consumer<CallRecord>> listeners) {
+        state.callListeners = List.copyOf(listeners);
     }
 
     /** Asks the present clients to reconnect soon, because a load balancer now has another gateway to choose. */

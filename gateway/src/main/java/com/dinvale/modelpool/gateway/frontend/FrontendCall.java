@@ -16,9 +16,12 @@ import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
+import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -328,7 +331,28 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private void writeReply() {
         if (reserveOrRefuse(memory.getBuffer().capacity())) {
             phase = Phase.WRITING;
+            reportCall(null);
             writeResult(memory.takeBuffer());
+        }
+    }
+
+    private void reportCall(@Nullable Reason reason) {
+        List<Consumer<CallRecord>> listeners = state.callListeners;
+        if (!listeners.isEmpty()) {
+            CallRecord call = new CallRecord(
+                    modelName,
+                    model,
+                    codec.getRequestId(),
+                    reason,
+                    reason == null ? resultDigest : "",
+                    Math.max(body.getAnnouncedBytes(), body.getReceivedBytes()),
+                    connection.getNanos() - arrivalNanos,
+                    trace,
+                    headers.traceParent(),
+                    headers.traceState());
+            for (Consumer<CallRecord> listener : listeners) {
+                listener.accept(call);
+            }
         }
     }
 
@@ -441,6 +465,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         phase = Phase.WRITING;
         endBackendCall(failure);
         releaseMemory();
+        reportCall(failure.reason());
         writeFailure(
                 failure.message().length() <= MAX_MESSAGE_LENGTH
                         ? failure

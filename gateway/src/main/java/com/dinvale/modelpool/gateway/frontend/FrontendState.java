@@ -8,18 +8,22 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
+import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Transport;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the connections of one {@link Frontend} share, across its event loops. Thread-safe. */
+/** What the connections of one front end share, across its event loops. Thread-safe. */
 final class FrontendState {
     static final int MAX_REST_CONNECTIONS = 8192;
     static final int MAX_GRPC_CONNECTIONS = 2048;
@@ -57,6 +61,7 @@ final class FrontendState {
     final LongAdder abandonedHandshakeCount = new LongAdder();
 
     volatile FrontendTuning tuning = FrontendTuning.DEFAULT;
+    volatile List<Consumer<CallRecord>> callListeners = List.of();
     volatile boolean draining;
 
     private final IoLoops ioLoops;
@@ -67,10 +72,10 @@ final class FrontendState {
     /** Confined to the routing loop. */
     private boolean started;
 
-    FrontendState(Transport transport, InferenceBackend backend, Frontend.Settings settings) {
+    FrontendState(Transport transport, InferenceBackend backend, KeyMode keyMode, Duration maxConnectionAge) {
         this.backend = backend;
-        keyMode = settings.keyMode();
-        maxConnectionAgeNanos = settings.maxConnectionAge().toNanos();
+        this.keyMode = keyMode;
+        maxConnectionAgeNanos = maxConnectionAge.toNanos();
         ioLoops = transport.getIoLoops();
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
         routingLoop = getLoop(transport.getLoop());

@@ -59,7 +59,7 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     /** The stream whose last frame is being read; the codec marks it half-closed only afterwards. */
     private @Nullable Http2Stream endingStream;
 
-    static void install(ClientListener.Accepted accepted, HttpHandler endpoints) {
+    static void install(AcceptedConnection accepted, HttpHandler endpoints) {
         Http2ServerConnection connection = new Builder(accepted, endpoints).build();
         accepted.channel().pipeline().addLast(connection.replyBatch, connection);
     }
@@ -366,10 +366,10 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     }
 
     private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2ServerConnection, Builder> {
-        private final ClientListener.Accepted accepted;
+        private final AcceptedConnection accepted;
         private final HttpHandler endpoints;
 
-        Builder(ClientListener.Accepted accepted, HttpHandler endpoints) {
+        Builder(AcceptedConnection accepted, HttpHandler endpoints) {
             this.accepted = accepted;
             this.endpoints = endpoints;
         }

@@ -13,20 +13,52 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutNanos {@link Long#MAX_VALUE} if there is no {@code grpc-timeout}
  * @param duplicate whether the client has sent the same request to another gateway
  */
-record RequestHeaders(@Nullable String clientKey, long timeoutNanos, boolean duplicate) {
+record RequestHeaders(
+        @Nullable String clientKey,
+        long timeoutNanos,
+        boolean duplicate,
+        @Nullable String traceParent,
+        @Nullable String traceState) {
     private static final AsciiString DUPLICATE = AsciiString.cached("modelpool-duplicate");
+    private static final AsciiString TRACE_PARENT = AsciiString.cached("traceparent");
+    private static final AsciiString TRACE_STATE = AsciiString.cached("tracestate");
+
+    /** The limit of W3C Trace Context. */
+    private static final int MAX_TRACE_HEADER_LENGTH = 512;
 
     static RequestHeaders parseHttp1(HttpHeaders headers) {
-        return new RequestHeaders(
-                ClientKeys.parseKey(headers.get(HttpHeaderNames.AUTHORIZATION)),
-                HeaderValues.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
-                headers.contains(DUPLICATE, "1", false));
+        return create(
+                headers.get(HttpHeaderNames.AUTHORIZATION),
+                headers.get(GrpcHeaders.TIMEOUT),
+                headers.get(DUPLICATE),
+                headers.get(TRACE_PARENT),
+                headers.get(TRACE_STATE));
     }
 
     static RequestHeaders parseHttp2(Http2Headers headers) {
+        return create(
+                headers.get(HttpHeaderNames.AUTHORIZATION),
+                headers.get(GrpcHeaders.TIMEOUT),
+                headers.get(DUPLICATE),
+                headers.get(TRACE_PARENT),
+                headers.get(TRACE_STATE));
+    }
+
+    private static RequestHeaders create(
+            @Nullable CharSequence authorization,
+            @Nullable CharSequence timeout,
+            @Nullable CharSequence duplicate,
+            @Nullable CharSequence traceParent,
+            @Nullable CharSequence traceState) {
         return new RequestHeaders(
-                ClientKeys.parseKey(headers.get(HttpHeaderNames.AUTHORIZATION)),
-                HeaderValues.parseTimeoutNanos(headers.get(GrpcHeaders.TIMEOUT)),
-                AsciiString.contentEquals(headers.get(DUPLICATE), "1"));
+                ClientKeys.parseKey(authorization),
+                HeaderValues.parseTimeoutNanos(timeout),
+                AsciiString.contentEquals(duplicate, "1"),
+                readTraceHeader(traceParent),
+                readTraceHeader(traceState));
+    }
+
+    private static @Nullable String readTraceHeader(@Nullable CharSequence value) {
+        return value == null || value.length() > MAX_TRACE_HEADER_LENGTH ? null : value.toString();
     }
 }

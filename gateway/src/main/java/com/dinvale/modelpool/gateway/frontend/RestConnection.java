@@ -82,7 +82,7 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     private boolean active;
     private long lastActiveNanos;
 
-    RestConnection(ClientListener.Accepted accepted, HttpHandler endpoints) {
+    RestConnection(AcceptedConnection accepted, HttpHandler endpoints) {
         HeaderCountLimit limit = new HeaderCountLimit();
         HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
         super(new HttpDecoderConfig()

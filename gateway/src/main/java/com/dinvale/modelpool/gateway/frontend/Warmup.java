@@ -34,7 +34,10 @@ public final class Warmup {
     private static final int BATCH_COUNT = 12_000;
 
     /** New connections take paths that compiled code must not treat as impossible. */
-    private static final int BATCHES_PER_CONNECTION = 1000;
+    private static final int BATCHES_PER_CONNECTION = 250;
+
+    /** One batch in this many has a large request on each protocol, which takes several reads and another loop. */
+    private static final int LARGE_BATCH_INTERVAL = 10;
 
     /** After the time limit, each batch is followed by a pause of this many times its duration. */
     private static final int PAUSE_FACTOR = 4;
@@ -48,6 +51,8 @@ public final class Warmup {
 
     private final List<byte[]> grpcMessages = new ArrayList<>();
     private final List<byte[]> restRequests = new ArrayList<>();
+    private final List<byte[]> largeGrpcMessages = new ArrayList<>();
+    private final List<byte[]> largeRestRequests = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
     private final int maxBatchCount;
     private final long endNanos;
@@ -59,6 +64,8 @@ public final class Warmup {
         this.maxBatchCount = maxBatchCount;
         endNanos = System.nanoTime() + timeLimit.plus(MAX_BACKGROUND_TIME).toNanos();
         for (String model : MODELS) {
+            largeGrpcMessages.add(WarmupClient.createGrpcMessage(model, LARGE_ELEMENT_BYTES, false));
+            largeRestRequests.add(WarmupClient.createRestRequest(model, LARGE_ELEMENT_BYTES, true));
             for (int variant = 0; variant < 4; variant++) {
                 int elementBytes = variant < 2 ? 2048 : 60;
                 grpcMessages.add(WarmupClient.createGrpcMessage(model, elementBytes, variant % 2 == 0));
@@ -86,7 +93,7 @@ public final class Warmup {
         CompletableFuture<Void> reported = warmup.ready
                 .completeOnTimeout(true, timeLimit.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(onReady);
-        try (NodeLoop loop = new NodeLoop("warm-up");
+        try (NodeLoop loop = new NodeLoop("warm-up", Thread.MIN_PRIORITY);
                 IoLoops ioLoops = IoLoops.startLoops(loop, 0, 1)) {
             WarmupPool pool = loop.callAndWait(() -> new WarmupPool(new Transport(loop, Security.LOOPBACK), options));
             try (Frontend frontend = Frontend.start(
@@ -121,20 +128,26 @@ public final class Warmup {
         return batchCount >= maxBatchCount || System.nanoTime() - endNanos > 0;
     }
 
+    private byte[] drawRequest(List<byte[]> requests) {
+        return requests.get(random.nextInt(requests.size()));
+    }
+
     private void sendTraffic(SocketFactory sockets, Frontend frontend) throws IOException, Http2Exception {
-        byte[] largeMessage = WarmupClient.createGrpcMessage(WarmupPool.SHARED_MODEL, LARGE_ELEMENT_BYTES, false);
         while (!isFinished()) {
             try (WarmupClient client = new WarmupClient(sockets, frontend, READ_TIMEOUT)) {
                 do {
                     long batchStartNanos = System.nanoTime();
                     for (int count = 1 + random.nextInt(4); count > 0; count--) {
-                        client.addGrpcCall(grpcMessages.get(random.nextInt(grpcMessages.size())));
+                        client.addGrpcCall(drawRequest(grpcMessages));
+                    }
+                    boolean large = batchCount % LARGE_BATCH_INTERVAL == 0;
+                    if (large) {
+                        client.addGrpcCall(drawRequest(largeGrpcMessages));
                     }
                     if (batchCount % 100 == 0) {
-                        client.addGrpcCall(largeMessage);
                         client.addCancelledCall(grpcMessages.getFirst());
                     }
-                    resultCount += client.exchangeBatch(restRequests.get(random.nextInt(restRequests.size())));
+                    resultCount += client.exchangeBatch(drawRequest(large ? largeRestRequests : restRequests));
                     if (ready.isDone()) {
                         LockSupport.parkNanos(
                                 Math.min(PAUSE_FACTOR * (System.nanoTime() - batchStartNanos), MAX_PAUSE_NANOS));

@@ -81,7 +81,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
         Address anyPort = new Address("127.0.0.1", 0);
         Frontend.Settings settings = new Frontend.Settings(anyPort, anyPort, keyMode, maxConnectionAge);
         Transport transport = new Transport(loop, security, ioLoops);
-        state = new FrontendState(transport, this, settings);
+        state = new FrontendState(transport, this, keyMode, maxConnectionAge);
         // On a busy machine, a test's own client can stall for seconds.
         FrontendTuning tuning = FrontendTuning.DEFAULT;
         state.tuning = new FrontendTuning(

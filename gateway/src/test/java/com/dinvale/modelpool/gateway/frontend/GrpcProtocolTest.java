@@ -22,6 +22,7 @@ import com.dinvale.modelpool.api.proto.inference.ServerLiveRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerLiveResponse;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyRequest;
 import com.dinvale.modelpool.api.proto.inference.ServerReadyResponse;
+import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.UnknownFieldSet;
@@ -33,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +146,18 @@ class GrpcProtocolTest {
         assertThat(fixture.postJson("echo", RestProtocolTest.BODY).headers().firstValue("modelpool-worker"))
                 .contains("worker-7");
         fixture.failingAttempts = false;
+    }
+
+    @Test
+    void listenersGetEachCallWithItsTraceContext() throws IOException {
+        List<CallRecord> calls = new CopyOnWriteArrayList<>();
+        fixture.frontend.setCallListeners(List.of(calls::add));
+        client.callMethod("ModelInfer", createRequest("echo", TEXT).setId("first"), "traceparent", "parent");
+        client.callMethod("ModelInfer", createRequest("NO_CAPACITY", TEXT));
+
+        assertThat(calls).extracting(CallRecord::reason).containsExactly(null, Reason.NO_CAPACITY);
+        assertThat(calls.getFirst().requestId()).isEqualTo("first");
+        assertThat(calls.getFirst().traceParent()).isEqualTo("parent");
     }
 
     @Test
