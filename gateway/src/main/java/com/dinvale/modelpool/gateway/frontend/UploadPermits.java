@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadPermits {
     /** Senders that stall together take this share of the gateway's part of the burst. */
-    private static final double BURST_SHARE = 0.25;
+    private static final double BURST_SHARE = 0.5;
 
     /** The permit of a body that never completed is withheld for so long that such bodies use this share of the rate. */
     private static final double MAX_WASTED_RATE_SHARE = 0.01;
@@ -63,10 +63,8 @@ final class UploadPermits {
     /** Returns a quota refusal whose pushback has not passed, which also answers a call without a permit; else null. */
     @Nullable
     Failure findRecentRefusal(long nowNanos) {
-        // The pushback is up to twice the time until the next token.
         return lastRefusal != null
-                        && nowNanos - lastRefusalNanos
-                                < TimeUnit.MILLISECONDS.toNanos(lastRefusal.retryAfterMillis()) / 2
+                        && nowNanos - lastRefusalNanos < TimeUnit.MILLISECONDS.toNanos(lastRefusal.retryAfterMillis())
                 ? lastRefusal
                 : null;
     }

@@ -107,7 +107,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                     .setName(name)
                     .setFallback("manual-review")
                     .setQuotaRate(1)
-                    .setQuotaBurst(16)
+                    .setQuotaBurst(8)
                     .setPriority(name.equals("critical") ? Priority.CRITICAL : Priority.STANDARD)
                     .setMaxRequestBytes(name.equals("critical") ? 8 << 20 : 0)
                     .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST)));
