@@ -52,7 +52,9 @@ public final class AccessLog implements Consumer<CallRecord> {
     public AccessLog(double sampleRatio) {
         this(sampleRatio, System::nanoTime, fields -> {
             var line = LOG.atInfo();
-            fields.forEach(line::addKeyValue);
+            for (Map.Entry<String, Object> field : fields.entrySet()) {
+                line = line.addKeyValue(field.getKey(), field.getValue());
+            }
             line.log("request");
         });
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -71,10 +72,10 @@ class TelemetryTest {
 
     @Test
     void spanContinuesTheCallersSampledTrace() throws IOException {
-        StringBuffer exported = new StringBuffer();
+        List<String> exported = new CopyOnWriteArrayList<>();
         HttpServer collector = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         collector.createContext("/v1/traces", exchange -> {
-            exported.append(new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1));
+            exported.add(new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1));
             exchange.sendResponseHeaders(200, -1);
             exchange.close();
         });
@@ -92,7 +93,7 @@ class TelemetryTest {
             collector.stop(0);
         }
 
-        assertThat(exported.toString())
+        assertThat(String.join("", exported))
                 .contains("infer receipt", "worker-7", "DEADLINE", "modelpool.queue_us", "modelpool-gateway")
                 .contains(new String(HexFormat.of().parseHex(TRACE_ID), ISO_8859_1))
                 .contains(new String(HexFormat.of().parseHex(SPAN_ID), ISO_8859_1))
