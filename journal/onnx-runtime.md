@@ -19,3 +19,22 @@
 | Sampling the resident size (**chosen**) | Needs no privilege, and the same read shows a stopped process. It misses a peak shorter than 500 ms. |
 
 Only the last was built. The size of the process before the load is subtracted, because at size scale 1/256 a model has 1 MiB and its JVM about 45 MiB.
+
+## From the Java API to the C API
+
+1,467 of the 1,508 backend test cases that ONNX Runtime passes also passed in the pool. Inputs with a default and optional
+inputs failed, and tensor names above U+FFFF were damaged as strings had been. By then the Java API was reached through
+eight non-public members, and a hand-written protobuf reader told a scalar from an input of unknown rank.
+
+| Option | Verdict |
+|---|---|
+| More reflection | Not built. `OrtSession.run` rejects an input that is not in its own list, and names pass through JNI |
+| Rewrite the graph at load | Rejected again: it would run something other than the approved bytes |
+| **The C API for everything** | Chosen. One method handle calls 48 functions; the reflection, the protobuf reader and the JNI library are gone |
+
+- I expected ONNX Runtime to skip the nodes of outputs that a request does not name. It runs the whole graph. The names now
+  travel to the model process all the same, so such an output is neither copied nor counted against the reply's limit.
+- `ZipMap` outputs become a matrix again, with columns in the order of the labels, which is scikit-learn's `classes_`.
+- `StringNormalizer` fails without the locale `en_US.UTF-8`. An alias of `C.UTF-8` through `LOCPATH` provides it, but
+  `LOCPATH` hides the locale archive, so it is set only after a load has failed for that reason.
+- The first model without inputs came back empty in tritonclient: a gRPC reply was raw only if an input was.

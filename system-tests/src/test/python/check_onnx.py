@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import onnx
+import onnx.parser
 import onnxruntime
 import tritonclient.grpc
 import tritonclient.http
@@ -25,7 +26,8 @@ TEXTS = ["", "reçu 請求書", "\U0001f9fe"]
 
 
 def save_graph(graph: onnx.GraphProto, directory: Path) -> None:
-    model = helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid("", 19)])
+    opsets = [helper.make_opsetid("", 19), helper.make_opsetid("ai.onnx.ml", 1)]
+    model = helper.make_model(graph, ir_version=9, opset_imports=opsets)
     onnx.save(model, directory / f"{graph.name}.onnx")
 
 
@@ -71,13 +73,41 @@ def create_models(directory: Path) -> None:
     inputs = [helper.make_tensor_value_info("shape", TensorProto.INT64, [2])]
     save_graph(helper.make_graph(nodes, "greedy", inputs, [describe_matrix("sum", "FLOAT")]), directory)
 
+    create_interface_models(directory)
 
-def run_inference(protocol: Any, client: Any, model: str, tensors: Tensors) -> Any:
+
+def create_interface_models(directory: Path) -> None:
+    """Creates models with unusual inputs, outputs and names."""
+    graph = onnx.parser.parse_graph("""interface (float[N] x, float[1] limit, optional(float[N]) bias, string[N] text)
+        => (bool[N] above, bool biased, float[N] amount, string[N] lower, float[M] huge)
+        <float[1] limit = {0.5}, int64[1] size = {10000000}> {
+      above = Greater(x, limit)
+      biased = OptionalHasElement(bias)
+      amount = Cast<to=1>(text)
+      lower = StringNormalizer<case_change_action = "LOWER">(text)
+      count = Shape(x)
+      length = Mul(count, size)
+      huge = ConstantOfShape(length)
+    }""")
+    save_graph(graph, directory)
+
+    node = helper.make_node("Constant", [], [TEXTS[2]], value_floats=[1.0, 2.0])
+    output = helper.make_tensor_value_info(TEXTS[2], TensorProto.FLOAT, [2])
+    save_graph(helper.make_graph([node], "constant", [], [output]), directory)
+
+    # As scikit-learn and LightGBM export a classifier by default.
+    node = helper.make_node("ZipMap", ["scores"], ["output"], domain="ai.onnx.ml", classlabels_strings=["b", "a", "c"])
+    scores = helper.make_map_type_proto(TensorProto.STRING, helper.make_tensor_type_proto(TensorProto.FLOAT, []))
+    output = helper.make_value_info("output", helper.make_sequence_type_proto(scores))
+    save_graph(helper.make_graph([node], "zipmap", [describe_matrix("scores", "FLOAT")], [output]), directory)
+
+
+def run_inference(protocol: Any, client: Any, model: str, tensors: Tensors, *output_names: str) -> Any:
     inputs = []
     for name, array in tensors.items():
         inputs.append(protocol.InferInput(name, list(array.shape), np_to_triton_dtype(array.dtype)))
         inputs[-1].set_data_from_numpy(array)
-    return client.infer(model, inputs)
+    return client.infer(model, inputs, outputs=[protocol.InferRequestedOutput(name) for name in output_names] or None)
 
 
 def compare_outputs(protocol: Any, client: Any, directory: Path, model: str, tensors: Tensors) -> None:
@@ -137,6 +167,26 @@ def check_ranks(protocol: Any, client: Any, directory: Path) -> None:
         expect_error(protocol, client, "ranks", tensors, "BAD_REQUEST", "expected FP32 and []")
 
 
+def check_interfaces(protocol: Any, client: Any) -> None:
+    def get_output(name: str, tensors: Tensors, model: str = "interface") -> Any:
+        return run_inference(protocol, client, model, tensors, name).as_numpy(name).tolist()
+
+    # The output "huge" exceeds the limit on a reply, so it must not count unless it is requested.
+    required = {"x": np.array([0.4, 0.6], np.float32), "text": np.array(["12.5", "1E1"], dtype=object)}
+    assert get_output("above", required) == [False, True]
+    assert get_output("above", required | {"limit": np.array([0.9], np.float32)}) == [False, False]
+    assert get_output("biased", required) is False
+    assert get_output("biased", required | {"bias": np.zeros(2, np.float32)}) is True
+    assert get_output("amount", required) == [12.5, 10]
+    assert get_output("lower", required) == [b"12.5", b"1e1"]
+    assert get_output(TEXTS[2], {}, "constant") == [1, 2]
+    scores = np.array([[1, 2, 3], [4, 5, 6]], np.float32)
+    assert get_output("output", {"scores": scores}, "zipmap") == [[2, 1, 3], [5, 4, 6]]
+    expect_error(protocol, client, "interface", required, "BAD_REQUEST", "80000000 bytes")
+    expect_error(protocol, client, "interface", required | {"text": np.array(["n/a"] * 2, object)}, "BAD_REQUEST")
+    expect_error(protocol, client, "interface", {}, "BAD_REQUEST", "input 'x' is missing")
+
+
 def check_steady_memory(client: Any, directory: Path) -> None:
     """Sends 300 MiB of outputs, in distinct shapes, through a replica with 16 MiB."""
     for index in range(300):
@@ -163,6 +213,7 @@ def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
         binary = create_matrices(2) | {"STRING": np.array([[b"\xff"]], dtype=object)}
         expect_error(protocol, client, "datatypes", binary, "BAD_REQUEST", "UTF-8")
         check_ranks(protocol, client, directory)
+        check_interfaces(protocol, client)
 
     check_steady_memory(client, directory)
     expect_error(protocol, client, "greedy", {"shape": np.array([8000, 8000])}, "MODEL_FAILED", "memory of 16MiB")

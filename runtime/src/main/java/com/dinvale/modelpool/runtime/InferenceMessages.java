@@ -68,7 +68,8 @@ final class InferenceMessages {
     }
 
     /** Returns the JSON of a request and, if {@code binary}, the contents of the tensors after it. */
-    static List<ByteBuffer> encodeRequest(List<Tensor> inputs, boolean binary, Arena arena) throws IOException {
+    static List<ByteBuffer> encodeRequest(List<Tensor> inputs, List<String> outputNames, boolean binary, Arena arena)
+            throws IOException {
         NativeBuffer json = new NativeBuffer(arena);
         List<ByteBuffer> parts = new ArrayList<>();
         try (JsonWriter writer = new JsonWriter(new OutputStreamWriter(json, UTF_8))) {
@@ -96,6 +97,13 @@ final class InferenceMessages {
                 writer.endObject();
             }
             writer.endArray();
+            if (!outputNames.isEmpty()) {
+                writer.name("outputs").beginArray();
+                for (String name : outputNames) {
+                    writer.beginObject().name("name").value(name).endObject();
+                }
+                writer.endArray();
+            }
             if (binary) {
                 writer.name("parameters")
                         .beginObject()

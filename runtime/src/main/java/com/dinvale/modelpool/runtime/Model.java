@@ -8,10 +8,11 @@ interface Model {
     Signature getSignature();
 
     /**
-     * Computes on the calling thread, and passes the outputs to {@code sink} once. The inputs match the signature; if
+     * Computes on the calling thread, and passes the outputs to {@code sink} once: at least those in
+     * {@code outputNames}, or all if that is empty. The inputs match the signature; if
      * their values are wrong, it throws {@code InvalidInputException}. It ends as soon as it can once {@code control} is cancelled.
      */
-    void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink);
+    void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink);
 
     /** Returns inputs that match the signature. */
     List<Tensor> createWarmUpInputs();

@@ -11,6 +11,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,7 +135,9 @@ public final class ModelMain {
             Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
         control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
         try {
-            loaded.runInference(loaded.getSignature().decodeInputs(batch), control, sink);
+            List<String> outputNames = new ArrayList<>(0);
+            List<Tensor> inputs = loaded.getSignature().decodeInputs(batch, outputNames);
+            loaded.runInference(inputs, outputNames, control, sink);
         } finally {
             UnpackedArchive files = archive;
             if (files != null && files.hasChanged()) {

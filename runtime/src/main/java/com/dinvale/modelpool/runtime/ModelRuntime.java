@@ -23,9 +23,9 @@ public enum ModelRuntime {
     }
 
     /** Does what needs no artifact. The memory that it takes does not count against the model's. */
-    void initializeRuntime() throws IOException {
+    void initializeRuntime() {
         if (this == ONNX) {
-            OnnxModel.loadLibraries();
+            long _ = OnnxModel.getEnvironment();
         }
     }
 

@@ -1,90 +1,100 @@
 package com.dinvale.modelpool.runtime;
 
-import ai.onnxruntime.OnnxTensor;
-import ai.onnxruntime.OnnxValue;
-import ai.onnxruntime.OrtEnvironment;
-import ai.onnxruntime.OrtException;
-import ai.onnxruntime.OrtLoggingLevel;
-import ai.onnxruntime.OrtSession;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.foreign.Arena;
-import java.nio.file.Files;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
-/** An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. */
+/**
+ * An ONNX model on ONNX Runtime's CPU provider. A request computes only on its slot's thread. What a load allocates lives
+ * as long as the process.
+ */
 final class OnnxModel implements Model {
-    static final String LIBRARY_NAME = "libonnxruntime.so";
+    /** {@code ORT_LOGGING_LEVEL_FATAL}, because errors can quote input values. */
+    private static final int LOG_LEVEL = 4;
 
-    private final OrtEnvironment environment;
-    private final OrtSession session;
+    private final long allocator;
+    private final long session;
     private final Signature signature;
 
     OnnxModel(Path artifact) throws IOException {
-        environment = OrtEnvironment.getEnvironment();
-        try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
-            options.setIntraOpNumThreads(1);
-            options.setInterOpNumThreads(1);
-            // An arena would keep the memory of the largest request for good.
-            options.setCPUArenaAllocator(false);
-            // The session would keep a memory pattern for every distinct input shape, without a limit.
-            options.setMemoryPatternOptimization(false);
-            // The session's error log can quote input values.
-            options.setSessionLogLevel(OrtLoggingLevel.ORT_LOGGING_LEVEL_FATAL);
-            session = environment.createSession(artifact.toString(), options);
-            Set<String> rankedInputs = OnnxGraph.readRankedInputs(artifact);
-            signature = new Signature(
-                    "onnx_onnxv1",
-                    session.getInputInfo().values().stream()
-                            .map(node -> OnnxTensors.describeNode(node, rankedInputs))
-                            .toList(),
-                    session.getOutputInfo().values().stream()
-                            .map(node -> OnnxTensors.describeNode(node, rankedInputs))
-                            .toList());
-        } catch (OrtException e) {
-            throwIfOutOfMemory(e);
+        try (Arena arena = Arena.ofConfined()) {
+            allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
+            session = createSession(artifact, arena);
+            signature = readSignature(arena);
+        } catch (InvalidInputException | OperationFailedException e) {
             throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
         }
     }
 
-    /**
-     * Loads the native libraries from the working directory, which a worker's model processes share. ONNX Runtime would
-     * otherwise extract a copy for each process, and leave it behind when the process is killed.
-     */
-    static void loadLibraries() throws IOException {
-        String platform = System.getProperty("os.arch").equals("amd64") ? "linux-x64" : "linux-aarch64";
-        for (String name : List.of(LIBRARY_NAME, "libonnxruntime4j_jni.so")) {
-            if (!Files.exists(Path.of(name))) {
-                String resource = "/ai/onnxruntime/native/" + platform + "/" + name;
-                Path partial = Files.createTempFile(Path.of(""), name, ".partial");
-                try (InputStream library = OrtException.class.getResourceAsStream(resource)) {
-                    if (library == null) {
-                        throw new IOException("ONNX Runtime has no library " + resource);
-                    }
-                    Files.copy(library, partial, StandardCopyOption.REPLACE_EXISTING);
-                    Files.move(partial, Path.of(name), StandardCopyOption.ATOMIC_MOVE);
-                } finally {
-                    Files.deleteIfExists(partial);
-                }
+    /** Loads the library if need be, and returns the process's one environment. */
+    static long getEnvironment() {
+        try (Arena arena = Arena.ofConfined()) {
+            long environment = OrtFunction.CREATE_ENV.query(
+                    arena, LOG_LEVEL, arena.allocateFrom("modelpool").address());
+            OrtFunction.DISABLE_TELEMETRY_EVENTS.call(environment);
+            return environment;
+        }
+    }
+
+    private static long createSession(Path artifact, Arena arena) throws IOException {
+        long options = OrtFunction.CREATE_SESSION_OPTIONS.query(arena);
+        OrtFunction.SET_INTRA_OP_NUM_THREADS.call(options, 1);
+        OrtFunction.SET_INTER_OP_NUM_THREADS.call(options, 1);
+        // An arena would keep the memory of the largest request for good.
+        OrtFunction.DISABLE_CPU_MEM_ARENA.call(options);
+        // The session would keep a memory pattern for every distinct input shape, without a limit.
+        OrtFunction.DISABLE_MEM_PATTERN.call(options);
+        OrtFunction.SET_SESSION_LOG_SEVERITY_LEVEL.call(options, LOG_LEVEL);
+        long[] arguments = {
+            getEnvironment(), arena.allocateFrom(artifact.toString()).address(), options
+        };
+        try {
+            return OrtFunction.CREATE_SESSION.query(arena, arguments);
+        } catch (InvalidInputException e) {
+            if (!String.valueOf(e.getMessage()).contains(OrtLibrary.DEFAULT_LOCALE)) {
+                throw e;
+            }
+            // Only on demand, because the alias hides the host's other locales.
+            OrtLibrary.provideDefaultLocale();
+            return OrtFunction.CREATE_SESSION.query(arena, arguments);
+        }
+    }
+
+    private Signature readSignature(Arena arena) {
+        List<Signature.Entry> inputs = new ArrayList<>();
+        for (long index = 0; index < OrtFunction.GET_INPUT_COUNT.query(arena, session); index++) {
+            long typeInfo = OrtFunction.GET_INPUT_TYPE_INFO.query(arena, session, index);
+            inputs.add(OnnxTypes.describeInput(
+                    readName(OrtFunction.GET_INPUT_NAME, index, arena), typeInfo, false, arena));
+        }
+        for (long index = 0; index < OrtFunction.GET_OVERRIDABLE_INITIALIZER_COUNT.query(arena, session); index++) {
+            String name = readName(OrtFunction.GET_OVERRIDABLE_INITIALIZER_NAME, index, arena);
+            long typeInfo = OrtFunction.GET_OVERRIDABLE_INITIALIZER_TYPE_INFO.query(arena, session, index);
+            try {
+                inputs.add(OnnxTypes.describeInput(name, typeInfo, true, arena));
+            } catch (InvalidInputException expected) {
+                // The protocol cannot carry its type, so its default always applies.
             }
         }
-        System.setProperty(
-                "onnxruntime.native.path", Path.of("").toAbsolutePath().toString());
-        try {
-            OrtEnvironment.getEnvironment(OrtLoggingLevel.ORT_LOGGING_LEVEL_ERROR)
-                    .setTelemetry(false);
-        } catch (OrtException e) {
-            throw new IOException("cannot initialize ONNX Runtime: " + e.getMessage(), e);
+        List<Signature.Entry> outputs = new ArrayList<>();
+        for (long index = 0; index < OrtFunction.GET_OUTPUT_COUNT.query(arena, session); index++) {
+            long typeInfo = OrtFunction.GET_OUTPUT_TYPE_INFO.query(arena, session, index);
+            outputs.add(OnnxTypes.describeOutput(readName(OrtFunction.GET_OUTPUT_NAME, index, arena), typeInfo, arena));
         }
+        return new Signature("onnx_onnxv1", inputs, outputs);
+    }
+
+    private String readName(OrtFunction getter, long index, Arena arena) {
+        return OrtLibrary.readText(getter.query(arena, session, index, allocator));
     }
 
     @Override
@@ -98,60 +108,49 @@ final class OnnxModel implements Model {
     }
 
     @Override
-    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
-        Map<String, OnnxTensor> feeds = new HashMap<>();
-        try (Arena arena = Arena.ofConfined()) {
-            try {
-                for (Tensor input : inputs) {
-                    feeds.put(input.getName(), OnnxTensors.createInput(environment, input, arena));
-                }
-                try (OrtSession.Result result = runSession(feeds, control)) {
-                    List<Tensor> outputs = new ArrayList<>();
-                    for (Map.Entry<String, OnnxValue> output : result) {
-                        outputs.add(OnnxTensors.readOutput(output.getKey(), (OnnxTensor) output.getValue(), arena));
-                    }
-                    sink.writeOutputs(outputs);
-                }
-            } finally {
-                feeds.values().forEach(OnnxTensor::close);
-            }
-        } catch (OrtException e) {
-            throwIfOutOfMemory(e);
-            // An operator that rejects the shapes or values of its inputs reports one of these two codes.
-            if (e.getCode() == OrtException.OrtErrorCode.ORT_INVALID_ARGUMENT
-                    || e.getCode() == OrtException.OrtErrorCode.ORT_FAIL) {
-                throw new InvalidInputException("the model rejects the inputs: " + e.getMessage(), e);
-            }
-            throw new OperationFailedException(String.valueOf(e.getMessage()), e);
-        }
-    }
-
-    /** ONNX Runtime checks for a termination between operators, also within loops. */
-    private OrtSession.Result runSession(Map<String, OnnxTensor> feeds, RequestControl control) throws OrtException {
-        try (OrtSession.RunOptions options = new OrtSession.RunOptions()) {
-            control.setCancelHandler(() -> terminateRun(options));
+    public void runInference(
+            List<Tensor> inputs, List<String> requestedNames, RequestControl control, OutputSink sink) {
+        List<String> outputNames = requestedNames.isEmpty() ? signature.listOutputNames() : requestedNames;
+        try (Arena arena = Arena.ofConfined();
+                OnnxValues values = new OnnxValues(arena, allocator)) {
+            long[] inputValues = inputs.stream().mapToLong(values::createInput).toArray();
+            MemorySegment outputValues = arena.allocate(JAVA_LONG, outputNames.size());
+            long options = OrtFunction.CREATE_RUN_OPTIONS.query(arena);
+            // ONNX Runtime checks for a termination between operators, also within loops.
+            control.setCancelHandler(() -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options));
             try {
                 control.throwIfCancelled();
-                return session.run(feeds, options);
+                OrtFunction.RUN.call(
+                        session,
+                        options,
+                        allocateNames(inputs.stream().map(Tensor::getName).toList(), arena),
+                        arena.allocateFrom(JAVA_LONG, inputValues).address(),
+                        inputValues.length,
+                        allocateNames(outputNames, arena),
+                        outputNames.size(),
+                        outputValues.address());
             } finally {
                 control.setCancelHandler(null);
+                OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);
             }
+            long[] results = Arrays.stream(outputValues.toArray(JAVA_LONG))
+                    .map(values::adoptValue)
+                    .toArray();
+            List<Tensor> outputs = new ArrayList<>();
+            for (int index = 0; index < results.length; index++) {
+                // An output of an optional type may be absent.
+                if (results[index] != 0 && OrtFunction.HAS_VALUE.query(arena, results[index]) != 0) {
+                    outputs.add(values.readOutput(outputNames.get(index), results[index]));
+                }
+            }
+            sink.writeOutputs(outputs);
         }
     }
 
-    private static void terminateRun(OrtSession.RunOptions options) {
-        try {
-            options.setTerminate(true);
-        } catch (OrtException e) {
-            throw new OperationFailedException("cannot terminate a run: " + e.getMessage(), e);
-        }
-    }
-
-    /** ONNX Runtime has no error code for a failed allocation. */
-    private static void throwIfOutOfMemory(OrtException error) {
-        String message = String.valueOf(error.getMessage());
-        if (message.contains("bad_alloc") || message.contains("Failed to allocate memory")) {
-            throw new OutOfMemoryError(message);
-        }
+    private static long allocateNames(List<String> names, Arena arena) {
+        long[] addresses = names.stream()
+                .mapToLong(name -> arena.allocateFrom(name).address())
+                .toArray();
+        return arena.allocateFrom(JAVA_LONG, addresses).address();
     }
 }

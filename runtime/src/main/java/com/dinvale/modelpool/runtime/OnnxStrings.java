@@ -4,62 +4,33 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ai.onnxruntime.OnnxTensor;
-import ai.onnxruntime.OrtEnvironment;
-import ai.onnxruntime.TensorInfo.OnnxTensorType;
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
-import java.nio.file.Path;
-import java.util.Arrays;
 
-/**
- * Moves the contents of string tensors through ONNX Runtime's C API. Its Java API uses JNI's modified UTF-8, so a model
- * would see, and return, wrong bytes for every character above U+FFFF.
- */
-@SuppressWarnings("restricted")
+/** Moves the contents of string tensors from and to ONNX Runtime. */
 final class OnnxStrings {
-    // Indexes in struct OrtApi, to which later versions only append.
-    private static final int CREATE_TENSOR = 48;
-    private static final int FILL_STRING_TENSOR = 52;
-    private static final int GET_STRING_TENSOR_DATA_LENGTH = 53;
-    private static final int GET_STRING_TENSOR_CONTENT = 54;
-    private static final int API_VERSION = 1;
-
-    /** The C API numbers its element types differently from the Java API. */
-    private static final int NATIVE_STRING_TYPE = 8;
-
     private static final ValueLayout.OfInt LENGTH_LAYOUT =
             ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int SCRATCH_CHARACTERS = 1024;
-    private static final OnnxTensorType STRING_TYPE = OnnxTensorType.ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
-
-    private static final MethodHandle CALL = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final long API = findApi();
 
     private OnnxStrings() {}
 
     /** ONNX Runtime copies the elements. */
-    static OnnxTensor createInput(OrtEnvironment environment, Tensor input) {
+    static void fillInput(long value, Tensor input) {
         try (Arena arena = Arena.ofConfined()) {
-            return createInput(environment, input, arena);
+            fillInput(value, input, arena);
         }
     }
 
-    private static OnnxTensor createInput(OrtEnvironment environment, Tensor input, Arena arena) {
+    private static void fillInput(long value, Tensor input, Arena arena) {
         int elementCount = Tensor.countElements(input.getName(), input.getShape());
         MemorySegment pointers = arena.allocate(ADDRESS, elementCount);
         // Each element loses its 4-byte length and gains a terminating NUL.
@@ -79,25 +50,7 @@ final class OnnxStrings {
             pointers.setAtIndex(JAVA_LONG, index, texts.address() + target.position());
             target.put(element).put((byte) 0);
         }
-        OnnxTensor tensor = createEmptyStrings(environment, input.getShape(), arena);
-        callApi(FILL_STRING_TENSOR, tensor, pointers.address(), elementCount, 0, 0);
-        return tensor;
-    }
-
-    /** The Java API needs an array on the heap with one reference per element. */
-    private static OnnxTensor createEmptyStrings(OrtEnvironment environment, long[] shape, Arena arena) {
-        MemorySegment handle = arena.allocate(JAVA_LONG);
-        long status = callFunction(
-                readFunction(API, CREATE_TENSOR),
-                OnnxInternals.getAllocatorHandle(environment),
-                arena.allocateFrom(JAVA_LONG, shape).address(),
-                shape.length,
-                NATIVE_STRING_TYPE,
-                handle.address());
-        if (status != 0) {
-            throw new OutOfMemoryError("cannot allocate a string tensor of shape " + Arrays.toString(shape));
-        }
-        return OnnxInternals.wrapHandle(environment, handle.get(JAVA_LONG, 0), shape, STRING_TYPE);
+        OrtFunction.FILL_STRING_TENSOR.call(value, pointers.address(), elementCount);
     }
 
     /** Decodes {@code element} in pieces through {@code scratch}, so that a long text takes no heap memory. */
@@ -115,22 +68,16 @@ final class OnnxStrings {
     }
 
     /** Returns the elements in the protocol's encoding, in memory of {@code arena}. */
-    static ByteBuffer readOutput(OnnxTensor output, Arena arena) {
-        int elementCount = Math.toIntExact(output.getInfo().getNumElements());
+    static ByteBuffer readOutput(long value, int elementCount, Arena arena) {
+        long textBytes = OrtFunction.GET_STRING_TENSOR_DATA_LENGTH.query(arena, value);
         // One offset per element, and then the total length.
         MemorySegment offsets = arena.allocate(JAVA_LONG, elementCount + 1L);
-        callApi(GET_STRING_TENSOR_DATA_LENGTH, output, offsets.address() + (long) Long.BYTES * elementCount, 0, 0, 0);
-        long textBytes = offsets.getAtIndex(JAVA_LONG, elementCount);
+        offsets.setAtIndex(JAVA_LONG, elementCount, textBytes);
         // The texts arrive at the end, and each moves forward to follow its length.
         long textOffset = (long) Integer.BYTES * elementCount;
         MemorySegment data = arena.allocate(textOffset + textBytes);
-        callApi(
-                GET_STRING_TENSOR_CONTENT,
-                output,
-                data.address() + textOffset,
-                textBytes,
-                offsets.address(),
-                elementCount);
+        OrtFunction.GET_STRING_TENSOR_CONTENT.call(
+                value, data.address() + textOffset, textBytes, offsets.address(), elementCount);
         for (int index = 0; index < elementCount; index++) {
             long offset = offsets.getAtIndex(JAVA_LONG, index);
             int byteCount = (int) (offsets.getAtIndex(JAVA_LONG, index + 1L) - offset);
@@ -139,34 +86,5 @@ final class OnnxStrings {
             data.set(LENGTH_LAYOUT, lengthOffset, byteCount);
         }
         return data.asByteBuffer();
-    }
-
-    private static long findApi() {
-        MemorySegment getApiBase = SymbolLookup.libraryLookup(
-                        Path.of(OnnxModel.LIBRARY_NAME).toAbsolutePath(), Arena.global())
-                .findOrThrow("OrtGetApiBase");
-        return callFunction(readFunction(callFunction(getApiBase, 0, 0, 0, 0, 0), 0), API_VERSION, 0, 0, 0, 0);
-    }
-
-    private static MemorySegment readFunction(long table, int index) {
-        return MemorySegment.ofAddress(table)
-                .reinterpret((index + 1) * ADDRESS.byteSize())
-                .getAtIndex(ADDRESS, index);
-    }
-
-    private static void callApi(int index, OnnxTensor tensor, long first, long second, long third, long fourth) {
-        if (callFunction(readFunction(API, index), OnnxInternals.getNativeHandle(tensor), first, second, third, fourth)
-                != 0) {
-            throw new OperationFailedException("function " + index + " of OrtApi failed on a string tensor");
-        }
-    }
-
-    private static long callFunction(
-            MemorySegment function, long handle, long first, long second, long third, long fourth) {
-        try {
-            return (long) CALL.invokeExact(function, handle, first, second, third, fourth);
-        } catch (Throwable e) {
-            throw new AssertionError("a native call cannot throw", e);
-        }
     }
 }

@@ -102,9 +102,9 @@ final class ProgramModel implements Model {
     }
 
     @Override
-    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
+    public void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink) {
         try (Arena arena = Arena.ofConfined()) {
-            List<ByteBuffer> body = InferenceMessages.encodeRequest(inputs, binary, arena);
+            List<ByteBuffer> body = InferenceMessages.encodeRequest(inputs, outputNames, binary, arena);
             HttpConnection.Response response;
             control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
             try {

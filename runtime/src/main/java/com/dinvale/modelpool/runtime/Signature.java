@@ -15,8 +15,15 @@ import java.util.List;
 
 /** The tensors that a model takes and returns. It avoids protobuf, whose classes would slow a model process's start. */
 public record Signature(String platform, List<Entry> inputs, List<Entry> outputs) {
-    /** A dimension of -1 is variable. Unless {@code ranked}, {@code shape} is empty and any shape is accepted. */
-    public record Entry(String name, DataType dataType, List<Long> shape, boolean ranked) {
+    /**
+     * A dimension of -1 is variable. Unless {@code ranked}, {@code shape} is empty and any shape is accepted. A request may
+     * omit an {@code optional} input.
+     */
+    public record Entry(String name, DataType dataType, List<Long> shape, boolean ranked, boolean optional) {
+        Entry(String name, DataType dataType, List<Long> shape, boolean ranked) {
+            this(name, dataType, shape, ranked, false);
+        }
+
         boolean acceptsShape(long[] actual) {
             boolean accepted = !ranked || shape.size() == actual.length;
             for (int index = 0; accepted && index < shape.size(); index++) {
@@ -29,8 +36,11 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
     /** Up to this many surplus tensors are decoded, so that the error can name one. More could exhaust the heap. */
     private static final int MAX_SURPLUS_TENSORS = 256;
 
-    /** Throws {@link InvalidInputException} unless {@code batch} holds each input once, as declared. */
-    List<Tensor> decodeInputs(ByteBuffer batch) {
+    /**
+     * Adds the requested outputs to {@code outputNames}. Throws {@link InvalidInputException} unless the model has those,
+     * and {@code batch} holds each required input once, as declared.
+     */
+    List<Tensor> decodeInputs(ByteBuffer batch, List<String> outputNames) {
         int tensorCount = batch.remaining() < Integer.BYTES
                 ? 0
                 : batch.slice().order(ByteOrder.LITTLE_ENDIAN).getInt();
@@ -38,9 +48,28 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             throw new InvalidInputException(
                     "the request has " + tensorCount + " inputs; the model has " + inputs.size());
         }
-        List<Tensor> tensors = TensorBatch.decodeTensors(batch);
+        List<Tensor> tensors = TensorBatch.decodeTensors(batch, outputNames);
         checkInputs(tensors);
+        for (String name : outputNames) {
+            if (!outputs.isEmpty() && !listOutputNames().contains(name)) {
+                throw new InvalidInputException("the model has no output '" + name + "'; it has " + listOutputNames());
+            }
+        }
         return tensors;
+    }
+
+    List<String> listOutputNames() {
+        return outputs.stream().map(Entry::name).toList();
+    }
+
+    private List<Entry> listRequiredInputs() {
+        List<Entry> required = new ArrayList<>();
+        for (Entry input : inputs) {
+            if (!input.optional()) {
+                required.add(input);
+            }
+        }
+        return required;
     }
 
     private void checkInputs(List<Tensor> tensors) {
@@ -59,7 +88,7 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             }
         }
         for (int index = 0; index < given.length; index++) {
-            if (!given[index]) {
+            if (!given[index] && !inputs.get(index).optional()) {
                 throw new InvalidInputException("input '" + inputs.get(index).name() + "' is missing");
             }
         }
@@ -78,7 +107,7 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
     /** Returns zeros or empty strings, with 1 for each variable dimension. */
     List<Tensor> createZeroInputs() {
         List<Tensor> tensors = new ArrayList<>();
-        for (Signature.Entry input : inputs) {
+        for (Entry input : listRequiredInputs()) {
             long[] shape = input.shape().stream()
                     .mapToLong(dimension -> dimension < 0 ? 1 : dimension)
                     .toArray();
@@ -92,9 +121,10 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         return tensors;
     }
 
+    /** Leaves out optional inputs: the protocol's metadata cannot mark them, and they may be all of a model's weights. */
     void writeTo(DataOutput output) throws IOException {
         output.writeUTF(platform);
-        for (List<Entry> entries : List.of(inputs, outputs)) {
+        for (List<Entry> entries : List.of(listRequiredInputs(), outputs)) {
             output.writeInt(entries.size());
             for (Entry entry : entries) {
                 output.writeUTF(entry.name());

@@ -92,7 +92,7 @@ final class SyntheticModel implements Model {
 
     /** Hashing the input is part of the compute time. */
     @Override
-    public void runInference(List<Tensor> inputs, RequestControl control, OutputSink sink) {
+    public void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink) {
         sink.writeOutputs(computeOutputs(inputs));
         if (!header.burn()) {
             control.waitForTimer(header.computeNanos());

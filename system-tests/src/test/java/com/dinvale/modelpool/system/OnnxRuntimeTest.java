@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** ONNX models through unmodified tritonclient. Needs a {@code python} with onnx, onnxruntime and tritonclient. */
 class OnnxRuntimeTest {
-    private static final List<String> MODELS = List.of("classifier", "datatypes", "bfloat", "ranks", "greedy");
+    private static final List<String> MODELS =
+            List.of("classifier", "datatypes", "bfloat", "ranks", "greedy", "interface", "constant", "zipmap");
 
     private static CommandResult runPython(String... arguments) {
         List<String> command = new ArrayList<>(List.of("env", "ORT_DISABLE_TELEMETRY=1", "python"));
@@ -42,14 +43,17 @@ class OnnxRuntimeTest {
                 directory.resolve("classifier.onnx").toString());
         runScript(script, "create", directory.toString());
         try (TestCluster cluster = new TestCluster(
-                directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, 5))) {
+                directory.resolve("cluster"),
+                ClusterSpec.createSmall(1, 1, 1).withWorkerSize(2, 1 << 30, MODELS.size()))) {
             StringBuilder pool = new StringBuilder("models:\n");
             for (String model : MODELS) {
                 pool.append("""
-                          - {name: %s, runtime: onnx, approved_digests: %s, memory: 16MiB, deadline: 60s,
+                          - {name: %s, runtime: onnx, approved_digests: %s, memory: %s, deadline: 60s,
                              quota: {rate: 1000}, reserve: {replicas: 1}}
                         """.formatted(
-                                model, cluster.getCluster().pushFiles(List.of(directory.resolve(model + ".onnx")))));
+                                model,
+                                cluster.getCluster().pushFiles(List.of(directory.resolve(model + ".onnx"))),
+                                model.equals("interface") ? "256MiB" : "16MiB"));
             }
             cluster.applyPool(pool.toString());
             MODELS.forEach(model -> cluster.waitForReplicas(model, 1));

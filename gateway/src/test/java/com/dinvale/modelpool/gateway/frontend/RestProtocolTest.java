@@ -158,7 +158,6 @@ class RestProtocolTest {
             `` | must be a JSON object
             {"inputs": [ | not valid JSON
             {} {} | continues after
-            {"inputs": []} | has no inputs
             {"parameters": {"timeout": -1}} | 'timeout'
             {"parameters": {"sequence_id": 7}} | 'sequence_id' is not supported
             {"outputs": [{"name": "a", "parameters": {"classification": 3}}]} | 'classification' is not supported

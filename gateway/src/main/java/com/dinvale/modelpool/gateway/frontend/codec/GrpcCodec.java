@@ -183,7 +183,7 @@ public final class GrpcCodec extends RequestCodec {
                 default -> {}
             }
         }
-        raw = rawCount > 0;
+        raw = rawCount > 0 || inputs.isEmpty();
         if (raw && rawCount != inputs.size()) {
             throw new InvalidInputException(
                     "'raw_input_contents' has " + rawCount + " entries, but 'inputs' has " + inputs.size());

@@ -65,11 +65,8 @@ final class InputBatch implements AutoCloseable {
         checkSize(batchBytes);
     }
 
-    /** Returns the batch, which the caller must release. */
-    ByteBuf assemble() {
-        if (entries.isEmpty()) {
-            throw new InvalidInputException("the request has no inputs");
-        }
+    /** Returns the batch with the encoded {@code outputNames}, which the caller must release. */
+    ByteBuf assemble(byte[] outputNames) {
         if (batchBytes > Limits.INLINE_BYTES && batchBytes > bodyBytes / 2) {
             CompositeByteBuf batch = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
             batch.addComponent(true, Unpooled.buffer(Integer.BYTES).writeIntLE(entries.size()));
@@ -79,13 +76,14 @@ final class InputBatch implements AutoCloseable {
                         Unpooled.wrappedBuffer(entry.header()),
                         entry.source().retainedSlice(entry.index(), entry.length()));
             }
-            return batch;
+            return batch.addComponent(true, Unpooled.wrappedBuffer(outputNames));
         }
-        ByteBuf batch = allocator.directBuffer((int) batchBytes).writeIntLE(entries.size());
+        ByteBuf batch =
+                allocator.directBuffer((int) batchBytes + outputNames.length).writeIntLE(entries.size());
         for (Entry entry : entries) {
             batch.writeBytes(entry.header()).writeBytes(entry.source(), entry.index(), entry.length());
         }
-        return batch;
+        return batch.writeBytes(outputNames);
     }
 
     @Override

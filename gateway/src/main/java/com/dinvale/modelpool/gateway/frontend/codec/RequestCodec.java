@@ -36,6 +36,8 @@ public abstract class RequestCodec {
             "shared_memory_byte_size",
             "shared_memory_offset");
 
+    private static final byte[] ALL_OUTPUTS = {};
+
     String modelName = "";
     String modelVersion = "";
     String requestId = "";
@@ -87,7 +89,8 @@ public abstract class RequestCodec {
     public final ByteBuf decodeInputs(ByteBuf body, ByteBufAllocator allocator) {
         try (InputBatch batch = new InputBatch(allocator, body.readableBytes())) {
             readInputs(body, batch);
-            return batch.assemble();
+            return batch.assemble(
+                    requestedOutputs == null ? ALL_OUTPUTS : TensorBatch.encodeOutputNames(requestedOutputs));
         }
     }
 

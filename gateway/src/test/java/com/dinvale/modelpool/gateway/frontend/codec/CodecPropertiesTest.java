@@ -199,7 +199,9 @@ class CodecPropertiesTest {
                 assertThat(e.getMessage()).isNotBlank();
                 continue;
             }
-            assertThat(encodeBatch(TensorBatch.decodeTensors(ByteBuffer.wrap(batch))))
+            List<String> outputNames = new ArrayList<>();
+            byte[] inputs = encodeBatch(TensorBatch.decodeTensors(ByteBuffer.wrap(batch), outputNames));
+            assertThat(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(inputs, TensorBatch.encodeOutputNames(outputNames))))
                     .isEqualTo(batch);
         }
     }

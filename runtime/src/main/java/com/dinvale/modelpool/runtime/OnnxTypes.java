@@ -1,0 +1,92 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+
+/** Maps ONNX's types to the protocol's. */
+final class OnnxTypes {
+    // Values of enum ONNXType.
+    static final int TENSOR = 1;
+    private static final int SEQUENCE = 2;
+    private static final int MAP = 3;
+    private static final int OPTIONAL = 6;
+
+    private static final DataType[] DATA_TYPES = DataType.values();
+
+    private OnnxTypes() {}
+
+    /** Returns the value of enum ONNXTensorElementDataType. */
+    static int getElementType(DataType dataType) {
+        return switch (dataType) {
+            case FP32 -> 1;
+            case UINT8 -> 2;
+            case INT8 -> 3;
+            case UINT16 -> 4;
+            case INT16 -> 5;
+            case INT32 -> 6;
+            case INT64 -> 7;
+            case BYTES -> 8;
+            case BOOL -> 9;
+            case FP16 -> 10;
+            case FP64 -> 11;
+            case UINT32 -> 12;
+            case UINT64 -> 13;
+            case BF16 -> 16;
+        };
+    }
+
+    static DataType readDataType(String name, long tensorInfo, Arena arena) {
+        long elementType = OrtFunction.GET_TENSOR_ELEMENT_TYPE.query(arena, tensorInfo);
+        for (DataType dataType : DATA_TYPES) {
+            if (getElementType(dataType) == elementType) {
+                return dataType;
+            }
+        }
+        throw new InvalidInputException(
+                "tensor '" + name + "' has ONNX element type " + elementType + ", which the protocol cannot carry");
+    }
+
+    static long[] readShape(long tensorInfo, Arena arena) {
+        long rank = OrtFunction.GET_DIMENSIONS_COUNT.query(arena, tensorInfo);
+        MemorySegment dimensions = arena.allocate(JAVA_LONG, rank);
+        OrtFunction.GET_DIMENSIONS.call(tensorInfo, dimensions.address(), rank);
+        return dimensions.toArray(JAVA_LONG);
+    }
+
+    static Signature.Entry describeInput(String name, long typeInfo, boolean optional, Arena arena) {
+        long type = OrtFunction.GET_ONNX_TYPE.query(arena, typeInfo);
+        if (type == OPTIONAL) {
+            long optionalInfo = OrtFunction.CAST_TO_OPTIONAL_TYPE_INFO.query(arena, typeInfo);
+            return describeInput(
+                    name, OrtFunction.GET_OPTIONAL_CONTAINED_TYPE_INFO.query(arena, optionalInfo), true, arena);
+        }
+        if (type != TENSOR) {
+            throw new InvalidInputException("'" + name + "' is not a tensor, and the protocol carries only tensors");
+        }
+        long tensorInfo = OrtFunction.CAST_TO_TENSOR_INFO.query(arena, typeInfo);
+        return new Signature.Entry(
+                name,
+                readDataType(name, tensorInfo, arena),
+                Arrays.stream(readShape(tensorInfo, arena)).boxed().toList(),
+                (byte) OrtFunction.HAS_SHAPE.invoke(tensorInfo) != 0,
+                optional);
+    }
+
+    /** A sequence of maps, which {@code ZipMap} makes of a classifier's scores, becomes a matrix again. */
+    static Signature.Entry describeOutput(String name, long typeInfo, Arena arena) {
+        if (OrtFunction.GET_ONNX_TYPE.query(arena, typeInfo) == SEQUENCE) {
+            long sequenceInfo = OrtFunction.CAST_TO_SEQUENCE_TYPE_INFO.query(arena, typeInfo);
+            long elementInfo = OrtFunction.GET_SEQUENCE_ELEMENT_TYPE.query(arena, sequenceInfo);
+            if (OrtFunction.GET_ONNX_TYPE.query(arena, elementInfo) == MAP) {
+                return new Signature.Entry(name, DataType.FP32, List.of(-1L, -1L), true, false);
+            }
+        }
+        return describeInput(name, typeInfo, false, arena);
+    }
+}

@@ -1,0 +1,113 @@
+package com.dinvale.modelpool.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+
+/** ONNX Runtime's native library, loaded from the working directory, which a worker's model processes share. */
+@SuppressWarnings("restricted")
+final class OrtLibrary {
+    /** {@code StringNormalizer} needs this locale unless the model names another. Minimal hosts lack it. */
+    static final String DEFAULT_LOCALE = "en_US.UTF-8";
+
+    private static final String FILE_NAME = "libonnxruntime.so";
+    private static final int API_VERSION = 24;
+    private static final int MAX_ARGUMENT_COUNT = 8;
+
+    /** Every parameter is a pointer or an integer, and a function ignores surplus ones, so one handle calls them all. */
+    private static final MethodHandle CALL = Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+
+    private static final long API = findApi();
+
+    private OrtLibrary() {}
+
+    private static long findApi() {
+        long base = callAddress(
+                SymbolLookup.libraryLookup(extractLibrary(), Arena.global()).findOrThrow("OrtGetApiBase"));
+        return callAddress(readFunction(base, 0), API_VERSION);
+    }
+
+    private static Path extractLibrary() {
+        Path file = Path.of(FILE_NAME).toAbsolutePath();
+        if (Files.exists(file)) {
+            return file;
+        }
+        String platform = System.getProperty("os.arch").equals("amd64") ? "linux-x64" : "linux-aarch64";
+        String resource = "/ai/onnxruntime/native/" + platform + "/" + FILE_NAME;
+        try (InputStream library = OrtLibrary.class.getResourceAsStream(resource)) {
+            if (library == null) {
+                throw new IOException("ONNX Runtime has no library " + resource);
+            }
+            Path partial = Files.createTempFile(Path.of(""), FILE_NAME, ".partial");
+            try {
+                Files.copy(library, partial, StandardCopyOption.REPLACE_EXISTING);
+                return Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Makes {@link #DEFAULT_LOCALE} an alias of {@code C.UTF-8} in this process, which converts letter case alike. */
+    static void provideDefaultLocale() throws IOException {
+        Path directory = Files.createDirectories(Path.of("locales").toAbsolutePath());
+        Path target = Path.of("/usr/lib/locale/C.utf8");
+        try {
+            Files.createSymbolicLink(
+                    directory.resolve(DEFAULT_LOCALE),
+                    Files.exists(target) ? target : target.resolveSibling("C.UTF-8"));
+        } catch (FileAlreadyExistsException expected) {
+            // Another model process has created it.
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            long _ = callAddress(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("setenv"),
+                    arena.allocateFrom("LOCPATH").address(),
+                    arena.allocateFrom(directory.toString()).address(),
+                    1);
+        }
+    }
+
+    static long callFunction(int index, long... arguments) {
+        return callAddress(readFunction(API, index), arguments);
+    }
+
+    static MemorySegment viewMemory(long address, long byteCount) {
+        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+    }
+
+    static String readText(long address) {
+        return viewMemory(address, Long.MAX_VALUE).getString(0);
+    }
+
+    private static MemorySegment readFunction(long table, int index) {
+        return viewMemory(table, (index + 1) * ADDRESS.byteSize()).getAtIndex(ADDRESS, index);
+    }
+
+    private static long callAddress(MemorySegment function, long... arguments) {
+        long[] all = Arrays.copyOf(arguments, MAX_ARGUMENT_COUNT);
+        try {
+            return (long) CALL.invokeExact(function, all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7]);
+        } catch (Throwable e) {
+            throw new AssertionError("a native call cannot throw", e);
+        }
+    }
+}
