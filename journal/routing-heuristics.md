@@ -32,6 +32,7 @@ bursts of ten, log-normal service times, 16 gateways on a noisy network; scale 0
 | Another gateway's backlog lasts | 7,754 refusals with 20 gateways | Under 2,522 | `SubsetTest` |
 | Refill shallow queues before sampling | Bulk goodput 95.2% with skew | 96.4% | `MonthEndTest` |
 | Prefer reserved replicas after starvation | 99.97% within a reserve; 0% if hedges do not prefer them either | 100% | `DispatchTest` |
+| Many gateways take turns to relay a policy | 20 excerpts from 20 gateways | At most 3 | `SubsetTest` |
 | Back off from a full queue | Fallbacks under overload | None | `AdmissionTest` |
 | At least 32 queue positions per model | 97.1% served at 95% load on two replicas | Over 99.99% | `AdmissionTest` |
 | A shrinking backlog is no overload | 93.2% of a cold start served | 100% | `AdmissionTest` |
@@ -60,3 +61,16 @@ Two variants for standard requests gained nothing and were not kept: forgetting 
 p99 was 27 ms either way. It is 40 ms if the busiest of them has ten replicas instead of 16, so that goal also depends on placement.
 
 I removed the sixteenth of slack and the estimate for late attempts too, because the four workloads showed nothing. Two new tests, with 16 slots per replica and with varying request sizes, brought both back. So "no gain" above means on these workloads only.
+
+## Size
+
+The aim was a fifth fewer lines and half the thresholds. Both were missed. Without the detector of slow gateways, which moved to `core/gateway`:
+
+| | 0.2.1 | Now |
+|---|---|---|
+| Lines; without comments, imports and blank lines | 3,370; 2,482 | 4,050; 2,850 |
+| Named constants + inline numbers other than 0 and 1 | 48 + 57 | 59 (35 in `RoutingThresholds`) + 41 |
+| Largest class cycle | 24 | 3 |
+
+The removals saved about 300 lines. Slow replicas, progress, overruns, the quarantine, the canary, traces and outcomes by digest added more, and the packages cost imports and accessors. I stopped because each remaining rule
+in the table above has a gain, and merging unrelated thresholds only because their values are close would make the count smaller and the code less clear.

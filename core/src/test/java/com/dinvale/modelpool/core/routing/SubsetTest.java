@@ -64,6 +64,16 @@ class SubsetTest {
     }
 
     @Test
+    void fewGatewaysRelayAPolicyToTheSameWorker() {
+        VirtualPool.Worker worker = pool.addWorker(1);
+        worker.stalePolicy = pool.policy;
+        pool.addModel("model", Priority.STANDARD, 1000);
+        pool.clock.advanceBy(5 * SECOND);
+
+        assertThat(worker.relayedPolicies).hasSizeBetween(1, 3);
+    }
+
+    @Test
     void idleProbeRateDoesNotGrowWithThePool() {
         VirtualPool large = new VirtualPool(1, true, 1);
         IntStream.range(0, 4000).forEach(_ -> large.addWorker(1));
