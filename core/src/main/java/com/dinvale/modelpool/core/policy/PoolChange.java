@@ -160,13 +160,22 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
         return model.getRuntime().equals("synthetic") ? sizeBytes : 2 * sizeBytes + RUNTIME_OVERHEAD_BYTES;
     }
 
-    /** Only a new digest or a changed {@code memory} is checked, so that a revocation is never refused. */
+    private static boolean isDeployed(ModelPolicy model, String digest) {
+        return digest.equals(model.getActiveDigest()) || digest.equals(model.getCanaryDigest());
+    }
+
+    /** Checks only what the change deploys. A digest that takes over from a revoked one is never refused. */
     private static void checkMemory(ModelPolicy model, ApprovedArtifact artifact, PolicySnapshot current) {
         ModelPolicy before = current.findModel(model.getName());
-        boolean unchanged = before != null
-                && before.getMemoryBytes() == model.getMemoryBytes()
-                && before.getApprovedList().contains(artifact);
-        if (!unchanged && !model.getMemoryDerived() && model.getMemoryBytes() < artifact.getSizeBytes()) {
+        boolean exempt = before != null
+                && before.getApprovedList().contains(artifact)
+                && (!ModelSchema.listDigests(model).containsAll(ModelSchema.listDigests(before))
+                        || (isDeployed(before, artifact.getDigest())
+                                && before.getMemoryBytes() == model.getMemoryBytes()));
+        if (!exempt
+                && isDeployed(model, artifact.getDigest())
+                && !model.getMemoryDerived()
+                && model.getMemoryBytes() < artifact.getSizeBytes()) {
             throw new ChangeRefusedException("models[" + model.getName() + "].memory is " + model.getMemoryBytes()
                     + " bytes; expected at least " + artifact.getSizeBytes() + " bytes, the size of "
                     + artifact.getDigest() + " (a number without a unit, such as MiB, counts bytes)");

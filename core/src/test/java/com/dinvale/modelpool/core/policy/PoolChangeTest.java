@@ -139,13 +139,16 @@ class PoolChangeTest {
     }
 
     @Test
-    void memoryMustHoldEveryApprovedArtifact() {
+    void memoryMustHoldTheDeployedArtifactButNeverBlocksARevocation() {
         String sized = TRIAGE.replace("quota", "memory: 100, quota");
         assertThatThrownBy(() -> applyModels(sized.replace("100", "99")))
                 .hasMessageContaining("models[triage].memory is 99 bytes; expected at least 100 bytes");
         applyModels(sized);
-        assertThatThrownBy(() -> applyModels(sized.replace("[$A]", "[$A, $B], active_digest: $A")))
+        applyModels(sized.replace("[$A]", "[$A, $B], active_digest: $A"));
+        assertThatThrownBy(() -> applyModels(sized.replace("[$A]", "[$A, $B], active_digest: $B")))
                 .hasMessageContaining("expected at least 300 bytes, the size of " + DIGEST_B);
+        applyModels(sized.replace("$A", "$B"));
+        assertThat(getTriage().getActiveDigest()).isEqualTo(DIGEST_B);
     }
 
     @Test
