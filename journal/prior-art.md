@@ -38,7 +38,7 @@ a pool-wide limit on downloads, or the revocation of a digest within a bounded t
 | SageMaker may serve old bytes after an object is overwritten. | Artifacts are named by digest, and every result names the digest that produced it. |
 
 Waiting for a cold model, as ModelMesh does, is kept for models that are not critical, and only within the request's deadline.
-[Placement](placement.md) describes the mechanisms.
+`docs/placement.md` describes the result.
 
 ## Sources
 
