@@ -114,8 +114,12 @@ on these machines (`huge-pages.md`).
 - **Two threads.** The loop receives, writes and sends. Chunks over 256 KiB are hashed on a second thread, or on the loop
   when that one is three behind, which also bounds memory.
 - **Warm-up.** On new workers, the first 2 MiB fetch of a chain of 16 took 4.0 s where later ones took 0.42 s. A worker now
-  sends itself 384 KiB when it starts, so that the hops link their code at the same time. Its own gain is not
-  measured.
+  sends itself 384 KiB when it starts, so that the hops link their code at the same time. Its own gain was not
+  measured then. It has since been removed: with
+  the ahead-of-time cache, `benchmarks/transfer/cold-fetch 12` showed that it only moves 45 ms of CPU time from the first fetch to
+  the start. That fetch took 1.8 to 3.2 s with it (three runs) and 1.9 to 2.7 s without (two), on a busy machine.
+- **Store permits.** The leader let 16 fetches read the store at a time, and no fetch wait for over 2 s. That never had a measured
+  gain of its own, and loads now have one budget per machine, so it is gone. So is `--no-transfer-priorities`.
 - **`gc` against approval.** A lookup for approval resets the artifact's idle time, and the store deletes only what is still
   idle, under one lock. S3 has no lock, so each side writes a marker and then lists the other's.
 - **The forwarding test** timed out once on two cores. It assumed that the last of three workers receives from a peer, but that worker reached the tracker

@@ -1,4 +1,7 @@
-# Pacing transfers by delay
+# Keeping transfers from delaying requests
+
+Release 0.2.1 paced transfers by delay; its code is in 44d2798, and the first sections describe it. A fixed window has replaced it
+([comparison](#a-fixed-window-replaces-the-pacer)), together with a [CPU budget](#the-cpu-time-of-reserves).
 
 ## Problem
 
@@ -68,3 +71,62 @@ a queue, and since a lower rate does not shorten a stall, it kept cutting: `ss` 
 
 The collapse is intermittent: a run without one is within 25% of its CPU time. The undo applies only below an idle round trip of 0.7 ms. On a longer
 path, the 24 round trips that a delay must last already exceed most stalls.
+
+## A fixed window replaces the pacer
+
+`DelayPacer` had 27 constants, and its final form had never run on real hosts. Two pools, A and B, of 30 two-core virtual machines ran
+`month-end-empty-disks` with TLS, `burn` and real sizes, without its faults and with two thirds of its receipts. One stream between two hosts
+carried 83 MB/s at the median (42 to 233), and 89 when all sent and received at once. The hosts tunnel their traffic on their own cores.
+One run for each pool named; all use CUBIC unless BBR is named.
+
+| Uploads | Pool | Receipt p99 before the surge; in its first 15 s, ms | Median fetch of 2 GiB, s |
+|---|---|---|---|
+| `DelayPacer` | A; B | 41.8; 51.7 and 52.1; 50.4 | 37.9; 40.6 |
+| The kernel's CUBIC | A; B | 41.1; 45.6 and 42.5; 49.6 | 35.8; 31.2 |
+| The kernel's BBR | A | 42.0; 46.0 | 34.6 |
+| 256 KiB per connection | B | 39.9; 47.0 | 36.1 |
+
+The runs differ in how many replicas were there before the surge (4 to 10), and files were copied to the hosts during the last seconds of the pacer's
+run in A. So they show only that the pacer gains nothing here. These links have no deep buffer, and `benchmarks/transfer/pacing` has one of 50 ms. Three runs each, on
+a busy machine; probe p99 in ms, and seconds for the slowest transfer:
+
+| Uploads | One at 50 MB/s | Four at 100 MB/s |
+|---|---|---|
+| CUBIC | 11.5 to 22.3; 5.7 | 29.7 to 50.2; 5.7 to 6.0 |
+| BBR | 5.7 to 11.4; 5.7 | 9.3 to 27.0; 5.7 to 5.8 |
+| 256 KiB per connection (**chosen**) | 5.2 to 5.6; 5.8 | 7.6 to 13.3; 5.7 to 6.1 |
+| `DelayPacer` | 1.5 to 2.6; 5.9 to 6.0 | 2.9 to 8.0; 6.4 to 6.6 |
+
+The pacer is still best on that link, by about 4 ms. The window is one socket option, bounds the queue on any link, and needs no kernel module. The first table of
+this entry dismissed it for its limit on throughput, which is real: 85 MB/s per connection at a round trip of 3 ms. A swarm has four connections, and a reader of the
+store now has four too. Sizing the window by the measured round trip was rejected, because a queue raises that measurement and would lift the limit that bounds it.
+
+## The CPU time of reserves
+
+The invoice reserve's workers are the only seeds of a surge, and their uploads took a third of the reserve. Thread priorities cannot fix that: an equal one gives
+the transfer half of a busy CPU, and a lower one lets unreserved requests starve it. So the transfer thread meters its own CPU time (`CpuBudget`) against what the
+reserves leave (`ReserveGuard`), and an almost fully reserved worker counts as protected. The budget follows the slots that are busy, so that an idle reserve
+does not slow a rollout. Same pools, with only the three pinned invoice replicas (52.5 results/s) as seeds:
+
+| | Pool | The reserve's rate during the transfers | Receipt p99 before; in the first 15 s, ms | Fetches: median, last, s | Copies from the store |
+|---|---|---|---|---|---|
+| No budget, `DelayPacer` | B | 62% | 43.5; 46.9 | 39, 45 | |
+| Budget, window, one store reader | A | 94% | 43.1; 45.1 | 52, 54 | |
+| Budget, window, four store readers (**chosen**) | A; B | 93%; 92% | 43.2; 49.2 and 39.2; 43.0 | 43, 54; 46, 58 | 2.0; 2.3 |
+
+The builds of the first and the other rows also differ in other work on the worker and the planner. In A's last run the receipt p99 rose to 85 ms from the 20th second of the surge on, while the gateway
+waited for a CPU 10 to 17% of the time; B's stayed at 44 ms.
+
+- **The goal was 95%.** A reserve of 1.75 slots on two CPUs also pays for the worker's loop and the tunnel. I did not measure its rate without any transfer.
+- **The scale-out pays for it.** I expected one store reader to replace the seeds. Every fetch then ended in the same two seconds, at that reader's rate. With four readers, which
+  start at random chunks, the uploads are the limit: 27 downloads over the 15 links of workers that are neither leaves nor reserved need 41 s.
+- **The goal of 1.4 x (size / link + load), 39 s here, conflicts with the receipts' tail.** With `--no-transfer-leaves` and no pacing, 90% of the bound came after 40 s in both pools, but the receipt p99 rose by
+  19 and 22 ms. Leaves that serve one peer each would lie between; that was not built.
+- **Announcing the store's chunks only to peers that forward** looked like a fix, since a leaf passes nothing on. `benchmarks/transfer/run schemes=swarm workers=27 seeds=3 leaves=12 size=128MiB
+  rate=10000000 store-rate=10000000` gave 20.6 to 27.3 s with it and 21.3 to 26.5 s without, so it was dropped.
+
+## Prefetches
+
+A fixed rate fits one network only, and a CPU share does not protect a slow link. A prefetch therefore keeps one request in flight, and pauses for twice the time that it took. On the hosts above,
+512 MiB took 49 s, from seeds that were protected. When a load joins, the fetch keeps its chunks and asks for new sources, which learn its priority from the new subscription.
+Passing the priority upstream would have turned a whole swarm of prefetches into full-speed transfers for one load. Prefetches and loads form separate swarms instead.

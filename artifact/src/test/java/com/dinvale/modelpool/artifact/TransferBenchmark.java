@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact;
 
+import java.util.Collections;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
@@ -13,25 +14,17 @@ import java.util.concurrent.*;
 
 /** Times one cold artifact on many workers in one process. {@code benchmarks/transfer/run} describes the arguments. */
 public final class TransferBenchmark {
-    private final Map<String, String> options = new HashMap<>(Map.of(
-            "schemes",
-            "chain,swarm",
-            "faults",
-            "none",
-            "workers",
-            "300",
-            "seeds",
-            "0",
-            "size",
-            "8MiB",
-            "rate",
-            "4882812",
-            "store-rate",
-            "39062500",
-            "runs",
-            "3",
-            "pacing",
-            "true"));
+    private final Map<String, String> options = new HashMap<>(Map.ofEntries(
+            Map.entry("schemes", "chain,swarm"),
+            Map.entry("faults", "none"),
+            Map.entry("workers", "300"),
+            Map.entry("seeds", "0"),
+            Map.entry("leaves", "0"),
+            Map.entry("size", "8MiB"),
+            Map.entry("rate", "4882812"),
+            Map.entry("store-rate", "39062500"),
+            Map.entry("runs", "3"),
+            Map.entry("pacing", "true")));
 
     private TransferBenchmark(String[] arguments) {
         for (String argument : arguments) {
@@ -107,6 +100,14 @@ public final class TransferBenchmark {
                 .toList()
                 .forEach(lease -> lease.getFile().join());
         fleet.waitForHolders(artifact, seedCount);
+        if (getNumber("leaves") > 0) {
+            List<Worker> fetchers = new ArrayList<>(fleet.workers.subList(seedCount, fleet.workers.size()));
+            Collections.shuffle(fetchers, random);
+            fetchers.subList(0, (int) getNumber("leaves")).forEach(Worker::setProtected);
+            fleet.workers.subList(0, seedCount).forEach(Worker::setProtected);
+            fleet.workers.subList(0, seedCount).forEach(seed -> seed.setSpareCpus(0));
+            Thread.sleep(500);
+        }
         double storeBytesBefore = fleet.sumCounters("received.bytes", "source", "store");
         Duration cpuBefore = readCpuTime();
         System.out.println("start");
