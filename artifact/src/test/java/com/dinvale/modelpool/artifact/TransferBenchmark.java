@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.artifact;
 
-import java.util.Collections;
 import com.dinvale.modelpool.api.ByteSizes;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.*;
 import java.time.Duration;
 import java.util.*;
+import java.util.Collections;
 import java.util.concurrent.*;
 
 /** Times one cold artifact on many workers in one process. {@code benchmarks/transfer/run} describes the arguments. */

@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.*;
 import java.util.*;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.*;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -85,8 +87,10 @@ public final class TransferFleet implements AutoCloseable {
     }
 
     void waitForHolders(ApprovedArtifact artifact, int count) {
-        waitUntil(() -> loop.callAndWait(
-                () -> tracker.getCachingWorkers(artifact.getDigest()).size() == count));
+        waitUntil(() -> loop.callAndWait(() -> workers.stream()
+                        .filter(worker -> !worker.stopped && worker.reportedDigests.contains(artifact.getDigest()))
+                        .count()
+                == count));
     }
 
     public static void waitUntil(BooleanSupplier condition) {
@@ -173,6 +177,9 @@ public final class TransferFleet implements AutoCloseable {
         private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
         private final CompletableFuture<Executor> transferLoop = new CompletableFuture<>();
         private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+        /** What the current tracker knows to be cached. Confined to the fleet's loop. */
+        private final Set<String> reportedDigests = new HashSet<>();
+
         private volatile long silentFromNanos = Long.MAX_VALUE;
         private volatile boolean stopped;
 
@@ -185,6 +192,9 @@ public final class TransferFleet implements AutoCloseable {
                     request -> {
                         if (tracker != null && !stopped) {
                             tracker.onRequest(node.id(), request);
+                            request.getFetchesList().forEach(fetch -> reportedDigests.remove(fetch.getDigest()));
+                            request.getDroppedDigestsList().forEach(reportedDigests::remove);
+                            reportedDigests.addAll(request.getCachedDigestsList());
                         }
                     },
                     () -> transferLoop.complete(ThreadExecutorMap.currentExecutor()));
@@ -192,6 +202,7 @@ public final class TransferFleet implements AutoCloseable {
         }
 
         private void joinLeader() {
+            reportedDigests.clear();
             if (tracker != null) {
                 tracker.addWorker(
                         node.id(),

@@ -94,12 +94,6 @@ public final class Tracker {
         }
     }
 
-    /** Returns the ids of the workers that have the whole artifact on disk, as a read-only view. */
-    public Set<String> getCachingWorkers(String digest) {
-        Holders holders = holdersByDigest.get(digest);
-        return holders == null ? Set.of() : Collections.unmodifiableSet(holders.complete.keySet());
-    }
-
     public void onRequest(String workerId, TrackerRequest request) {
         Peer peer = peersById.get(workerId);
         if (peer == null) {

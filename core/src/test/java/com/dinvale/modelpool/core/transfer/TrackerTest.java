@@ -76,7 +76,6 @@ class TrackerTest {
         startFetches(TransferScheme.CHAIN, 40, 300);
         assertThat(listUploaders()).hasSize(300).doesNotHaveDuplicates();
         assertThat(replies.values()).noneMatch(TrackerReply::getStorePermitted);
-        assertThat(tracker.getCachingWorkers(DIGEST)).hasSize(40);
     }
 
     @Test
