@@ -150,9 +150,9 @@ final class ControllerFixture implements AutoCloseable {
 
     /** Copies the disk of a running controller as a crash would leave it. */
     void saveDisk(String id, Path copy) throws IOException {
-        cluster.getProcesses().pauseNode(id);
+        getProcesses(id).pauseNode(id);
         replaceDirectory(getDataDirectory(id), copy);
-        cluster.getProcesses().resumeNode(id);
+        getProcesses(id).resumeNode(id);
     }
 
     static void replaceDirectory(Path source, Path target) throws IOException {

@@ -9,12 +9,12 @@ import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -91,7 +91,7 @@ class ControllerRandomFaultsTest {
                 // Snapshots of the members' own follow those that they have received.
                 clients.waitForWrites(WRITES_PER_SNAPSHOT);
                 clients.waitForResult();
-                failPower();
+                failPower(selectDisks(selectMinority()));
                 memberIds.forEach(this::waitUntilReady);
                 clients.waitForWrites(1);
                 printEvent(clients.describeCounts());
@@ -104,7 +104,7 @@ class ControllerRandomFaultsTest {
             case LAGGING_MINORITY -> restartMinority(WRITES_PER_SNAPSHOT);
             case RESTARTED_MINORITY -> restartMinority(random.nextInt(10));
             case PAUSED_LEADER -> pauseLeader();
-            case POWER_FAILURE -> failPower();
+            case POWER_FAILURE -> failPower(selectDisks(selectMinority()));
             case CHANGE_OF_MEMBERS -> changeMembers(1 + random.nextInt(raftAddresses.size()));
             case FORCED_EPOCH -> forceEpoch();
         }
@@ -116,10 +116,8 @@ class ControllerRandomFaultsTest {
             stopController(id, random.nextBoolean());
         }
         clients.waitForWrites(missedWriteCount);
-        for (String id : minority) {
-            replaceDisk(id);
-            startController(id, memberIds);
-        }
+        replaceDisks(selectDisks(minority));
+        minority.forEach(id -> startController(id, memberIds));
         interruptRecovery(minority);
     }
 
@@ -145,7 +143,7 @@ class ControllerRandomFaultsTest {
     }
 
     /** Every member restarts, one after another, and so may every gateway. */
-    private void failPower() throws IOException {
+    private void failPower(Map<String, Path> oldDisks) throws IOException {
         List<String> gatewayIds = random.nextBoolean()
                 ? fixture.cluster.getNodes(NodeRole.GATEWAY).stream()
                         .map(ClusterNode::id)
@@ -156,27 +154,40 @@ class ControllerRandomFaultsTest {
         for (String id : memberIds) {
             stopController(id, false);
         }
-        List<String> minority = selectMinority();
-        for (String id : minority) {
-            replaceDisk(id);
-        }
+        replaceDisks(oldDisks);
         fixture.startNodes(gatewayIds);
-        Set<String> startOrder = new LinkedHashSet<>(random.nextBoolean() ? minority : List.of());
-        startOrder.addAll(shuffleList(memberIds));
-        for (String id : startOrder) {
-            startController(id, memberIds);
-            sleepRandomly();
+        if (random.nextBoolean()) {
+            // The old disks get time to elect a leader of their own.
+            oldDisks.keySet().forEach(id -> startController(id, memberIds));
+            oldDisks.keySet()
+                    .forEach(id -> TestCluster.waitUntil(
+                            id + " to answer", () -> !listMemberIds(id).isEmpty()));
+            LockSupport.parkNanos(2_000_000_000L);
+        }
+        for (String id : shuffleList(memberIds)) {
+            if (!fixture.isRunning(id)) {
+                startController(id, memberIds);
+                sleepRandomly();
+            }
         }
         gatewayIds.forEach(fixture.cluster.getCluster()::waitUntilReady);
     }
 
-    /** New members keep whatever disk they had. */
+    /** New members keep whatever disk they had. A power failure may then return a minority to the previous epoch. */
     private void changeMembers(int memberCount) throws IOException {
         List<String> nextIds = shuffleList(fixture.getIds()).subList(0, memberCount);
         List<String> addedIds =
                 nextIds.stream().filter(id -> !memberIds.contains(id)).toList();
         List<String> removedIds =
                 memberIds.stream().filter(id -> !nextIds.contains(id)).toList();
+        Map<String, Path> previousDisks = new TreeMap<>();
+        for (String id : nextIds.stream()
+                .filter(memberIds::contains)
+                .limit((memberCount - 1) / 2)
+                .toList()) {
+            previousDisks.put(id, directory.resolve(id + "-previous-epoch"));
+            fixture.saveDisk(id, previousDisks.get(id));
+        }
         addedIds.forEach(id -> startController(
                 id, Stream.concat(memberIds.stream(), addedIds.stream()).toList()));
         String body = JsonMapper.shared()
@@ -205,6 +216,12 @@ class ControllerRandomFaultsTest {
         memberIds.forEach(this::waitUntilReady);
         for (String id : removedIds) {
             stopController(id, true);
+        }
+        if (!previousDisks.isEmpty() && random.nextBoolean()) {
+            clients.waitForWrites(5);
+            failPower(previousDisks);
+            memberIds.forEach(this::waitUntilReady);
+            clients.waitForWrites(1);
         }
     }
 
@@ -264,21 +281,30 @@ class ControllerRandomFaultsTest {
         List<Path> copies = savedDisks.computeIfAbsent(id, _ -> new ArrayList<>());
         int index = copies.size() < SAVED_DISKS_PER_CONTROLLER ? copies.size() : random.nextInt(copies.size());
         Path copy = directory.resolve(id + "-disk-" + index);
-        ControllerFixture.replaceDirectory(fixture.getDataDirectory(id), copy);
+        ControllerFixture.replaceDirectory(Files.createDirectories(fixture.getDataDirectory(id)), copy);
         if (index == copies.size()) {
             copies.add(copy);
         }
     }
 
-    /** Gives a stopped controller an empty disk, or one of its saved ones, which include the current one. */
-    private void replaceDisk(String id) throws IOException {
-        List<Path> copies = savedDisks.get(id);
-        Path copy = random.nextInt(4) == 0 ? null : copies.get(random.nextInt(copies.size()));
-        printEvent(id + " gets " + (copy == null ? "an empty disk" : copy.getFileName()));
-        if (copy == null) {
-            Directories.deleteDirectory(fixture.getDataDirectory(id));
-        } else {
-            ControllerFixture.replaceDirectory(copy, fixture.getDataDirectory(id));
+    /** Returns an empty disk, or one of its saved ones, for each of {@code ids}. */
+    private Map<String, Path> selectDisks(List<String> ids) throws IOException {
+        Map<String, Path> disks = new TreeMap<>();
+        for (String id : ids) {
+            List<Path> copies = savedDisks.getOrDefault(id, List.of());
+            disks.put(
+                    id,
+                    copies.isEmpty() || random.nextInt(4) == 0
+                            ? Files.createDirectories(directory.resolve("empty"))
+                            : copies.get(random.nextInt(copies.size())));
+        }
+        return disks;
+    }
+
+    private void replaceDisks(Map<String, Path> disks) throws IOException {
+        for (Map.Entry<String, Path> disk : disks.entrySet()) {
+            printEvent(disk.getKey() + " gets the disk " + disk.getValue().getFileName());
+            ControllerFixture.replaceDirectory(disk.getValue(), fixture.getDataDirectory(disk.getKey()));
         }
     }
 
