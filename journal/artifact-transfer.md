@@ -119,7 +119,7 @@ on these machines (`huge-pages.md`).
   the ahead-of-time cache, `benchmarks/transfer/cold-fetch 12` showed that it only moves 45 ms of CPU time from the first fetch to
   the start. That fetch took 1.8 to 3.2 s with it (three runs) and 1.9 to 2.7 s without (two), on a busy machine.
 - **Store permits.** The leader let 16 fetches read the store at a time, and no fetch wait for over 2 s. That never had a measured
-  gain of its own, and loads now have one budget per machine, so it is gone. So is `--no-transfer-priorities`.
+  gain of its own, and loads now have one budget per machine, so it is gone. `--no-transfer-priorities` no longer has an effect.
 - **`gc` against approval.** A lookup for approval resets the artifact's idle time, and the store deletes only what is still
   idle, under one lock. S3 has no lock, so each side writes a marker and then lists the other's.
 - **The forwarding test** timed out once on two cores. It assumed that the last of three workers receives from a peer, but that worker reached the tracker
