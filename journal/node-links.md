@@ -21,6 +21,9 @@ worker's own loop, which has the highest priority; the others go to a loop that 
 when a worker lists a critical replica. The others are dialled by their first request, which waits for the handshake: dialling them all
 would triple the 160,000 connections of a 4,000-worker pool.
 
+A cancelled request's input may still wait for a slow link, after the gateway's buffer budget has stopped counting it. It is then dropped, and an expired
+`Dispatch` without a payload goes in its place. Making up the worker's refusal at the gateway would be simpler, but the router would take it as a sign of life.
+
 ## Cost per byte
 
 `benchmarks/links/run`: one saturated link on loopback, each end with its role's JVM options. Three runs each, side by side on twelve CPUs of a

@@ -22,6 +22,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class DispatchChannel implements WorkerChannel<ByteBuf> {
     /** Encrypting this much takes about as long as handing it to another thread. */
     static final int MAX_INLINE_BYTES = 32 << 10;
+
+    /** Longer than any deadline. */
+    private static final long EXPIRY_NANOS = TimeUnit.DAYS.toNanos(365);
 
     static final LinkProtocol<GatewayMessage, WorkerMessage> PROTOCOL = LinkProtocol.createDispatch();
     private static final Logger LOG = LoggerFactory.getLogger(DispatchChannel.class);
@@ -72,9 +76,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
         if (message.hasCancel()
                 && !modelsByInlineAttempt.containsKey(message.getCancel().getAttemptId())) {
             for (PayloadLink link : payloadLinks.values()) {
-                if (link.attempts.containsKey(message.getCancel().getAttemptId())) {
-                    link.sendMessage(message, Unpooled.EMPTY_BUFFER);
-                }
+                link.cancelAttempt(message);
             }
         } else {
             mainLink.send(message);
@@ -90,7 +92,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             mainLink.send(message, payload.retainedDuplicate());
         } else {
             PayloadLink link = getPayloadLink(findPriority(dispatch.getModel()));
-            link.attempts.put(dispatch.getAttemptId(), dispatch);
+            link.attempts.put(dispatch.getAttemptId(), message);
             link.sendMessage(message, payload.retainedDuplicate());
         }
     }
@@ -149,7 +151,7 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
 
     private final class PayloadLink implements LinkListener<WorkerMessage, GatewayMessage> {
         private final Priority priority;
-        private final LongObjectMap<Dispatch> attempts = new LongObjectHashMap<>();
+        private final LongObjectMap<GatewayMessage> attempts = new LongObjectHashMap<>();
         /** The messages that wait for the link to open. */
         private final List<QueuedMessage> queuedMessages = new ArrayList<>();
 
@@ -166,6 +168,24 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             } else {
                 queuedMessages.add(new QueuedMessage(message, payload));
             }
+        }
+
+        /**
+         * An input that still waits for the link is freed, because the gateway's buffer budget no longer counts it. Its
+         * dispatch goes without it, long expired, so that the worker sends the refusal that ends the attempt.
+         */
+        void cancelAttempt(GatewayMessage cancel) {
+            GatewayMessage dispatch = attempts.get(cancel.getCancel().getAttemptId());
+            if (dispatch == null) {
+                return;
+            }
+            if (link != null) {
+                GatewayMessage.Builder expired = dispatch.toBuilder();
+                expired.getDispatchBuilder()
+                        .setDeadlineNanos(dispatch.getDispatch().getDeadlineNanos() - EXPIRY_NANOS);
+                link.replaceUnsent(dispatch, expired.build());
+            }
+            sendMessage(cancel, Unpooled.EMPTY_BUFFER);
         }
 
         void close() {

@@ -122,6 +122,29 @@ class DispatchChannelTest {
     }
 
     @Test
+    void cancelFreesAnInputThatWaitsBehindAnother() throws Exception {
+        sendDispatch(1, "bulk", LARGE);
+        requests.take();
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
+        sendDispatch(2, "bulk", LARGE);
+        sendDispatch(3, "bulk", LARGE);
+        gatewayLoop.execute(() -> {
+            channel.join()
+                    .send(GatewayMessage.newBuilder()
+                            .setCancel(Cancel.newBuilder().setAttemptId(3))
+                            .build());
+            unblocked.complete(null);
+        });
+        assertThat(requests.take().payload().readableBytes()).isEqualTo(LARGE.length);
+        Received cancelled = requests.take();
+        assertThat(cancelled.message().getDispatch().getAttemptId()).isEqualTo(3);
+        assertThat(cancelled.message().getDispatch().getDeadlineNanos()).isNegative();
+        assertThat(cancelled.payload().readableBytes()).isZero();
+        assertThat(requests.take().message().hasCancel()).isTrue();
+    }
+
+    @Test
     void blockedBulkLoopsDelayNeitherCriticalNorSmallAttempts() throws Exception {
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
         gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,12 @@ public final class Link<S extends MessageLite> {
     /** On a payload link nothing overtakes, so a fragment only bounds the time before the loop serves other links. */
     private static final int PAYLOAD_LINK_FRAGMENT_BYTES = 256 << 10;
 
+    /** A message that waits for its turn, or is partly sent. */
+    private record QueuedBody(MessageLite message, ByteBuf body) {}
+
     private final Channel channel;
     private final @Nullable Priority payloadPriority;
-    private final Queue<ByteBuf> largeBodies = new ArrayDeque<>(1);
+    private final Queue<QueuedBody> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
     private long largeBodyBytes;
     private boolean flushScheduled;
@@ -80,7 +84,8 @@ public final class Link<S extends MessageLite> {
                     .ioBuffer(Integer.BYTES + header.length)
                     .writeInt(header.length)
                     .writeBytes(header);
-            largeBodies.add(channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload));
+            largeBodies.add(new QueuedBody(
+                    message, channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload)));
             largeBodyBytes += bodyBytes;
         } else {
             ByteBuf frame = startFrame(channel.alloc(), bodyBytes)
@@ -91,6 +96,24 @@ public final class Link<S extends MessageLite> {
             channel.write(frame, channel.voidPromise());
         }
         scheduleFlush();
+    }
+
+    /** If no byte of {@code message} has left yet, frees its payload and sends {@code substitute} instead, as the last. */
+    public void replaceUnsent(S message, S substitute) {
+        if (!channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(() -> replaceUnsent(message, substitute));
+            return;
+        }
+        for (Iterator<QueuedBody> bodies = largeBodies.iterator(); bodies.hasNext(); ) {
+            QueuedBody queued = bodies.next();
+            if (queued.body().readerIndex() == 0 && queued.message().equals(message)) {
+                bodies.remove();
+                largeBodyBytes -= queued.body().readableBytes();
+                queued.body().release();
+                writeMessage(substitute, Unpooled.EMPTY_BUFFER);
+                return;
+            }
+        }
     }
 
     /** Encodes {@code message} once, for {@link #sendFrame} on many links. The caller releases the frame. */
@@ -150,7 +173,7 @@ public final class Link<S extends MessageLite> {
 
     void discardWrites() {
         closing = true;
-        largeBodies.forEach(ByteBuf::release);
+        largeBodies.forEach(queued -> queued.body().release());
         largeBodies.clear();
         largeBodyBytes = 0;
     }
@@ -165,8 +188,8 @@ public final class Link<S extends MessageLite> {
     /** Writes one fragment per loop iteration, so that a small message waits for at most that. */
     private void flushWrites() {
         flushScheduled = false;
-        ByteBuf body = largeBodies.peek();
-        if (body != null && channel.isWritable()) {
+        if (!largeBodies.isEmpty() && channel.isWritable()) {
+            ByteBuf body = largeBodies.element().body();
             int fragmentBytes = Math.min(
                     payloadPriority == null ? FRAGMENT_BYTES : PAYLOAD_LINK_FRAGMENT_BYTES, body.readableBytes());
             ByteBuf prefix = channel.alloc()
@@ -176,7 +199,7 @@ public final class Link<S extends MessageLite> {
             ByteBuf fragment = body.readRetainedSlice(fragmentBytes);
             largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
-                largeBodies.remove().release();
+                largeBodies.remove().body().release();
             }
             channel.write(prefix, channel.voidPromise());
             channel.write(fragment, channel.voidPromise());
