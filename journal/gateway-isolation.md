@@ -1,0 +1,88 @@
+# A reserve at the gateway
+
+With TLS and real payloads, a surge of 0.5 to 8 MB invoices made 33% of 0.1 to 2 MB receipts miss 180 ms, with no fault,
+and an invoice's refusal took 2 s. One event loop read and decrypted every byte, and admission followed the last one, so a
+quota bounded neither. This replaces "When to admit" in [gateway-containment.md](gateway-containment.md).
+
+"Quiet" figures are from a 32-core AMD EPYC machine that ran nothing else; "busy" ones from 12 CPUs of one whose other
+CPUs were saturated. They are single runs unless a cell has several.
+
+## Which thread reads a connection
+
+The model is known only after the first bytes, so a connection cannot be given its thread when it is accepted. It moves:
+Netty can deregister a channel and register it with another loop, TLS state included.
+
+| Design | Result |
+|---|---|
+| One loop, with reads of large bodies throttled (0.2.1; `--io-threads 0 --critical-io-threads 0`) | The figures above. It throttled critical bodies too. |
+| Shared I/O loops, on which connections with critical calls are never throttled (`--critical-io-threads 0`) | RESULT_SHARED |
+| Separate loops for critical and other models, the latter at a lower thread priority (chosen) | RESULT_SEPARATE |
+| Every connection on an I/O loop | Not built. It adds four thread wake-ups to each 2 KiB request, which now has none. |
+
+Both of the middle rows are in use: a connection that mixes models goes to a bulk loop once a fifth of its bytes are not
+critical, and is exempt from throttling there. Connections with only small, admitted calls stay on the routing loop.
+
+## Admission before the body
+
+The first plan took the quota token at the head and gave it back if the sender stalled. That breaks `rate × T + burst`:
+the bucket refills while the token is out, and a borrowed token has no bucket to return to. Checking for a token at the
+head and taking it at the last byte would admit several uploads per token under overload.
+
+So incomplete bodies may hold only half of the gateway's share of the burst (`UploadPermits`). A call beyond that is
+admitted at its last byte, or refused at its head while an earlier refusal's pushback lasts. The permit of a body that
+never completes is withheld for so long that such senders use 1% of the rate. The first version had a quarter of the burst,
+which is two permits at 40 requests/s, and remembered a refusal for half of its pushback.
+
+HTTP/2 streams used to start with an 8 MiB window. They now start with 64 KiB and get more on admission, which costs a
+request above that size one round trip. Non-critical uploads of a connection share 2 MiB, and get no more while a critical
+one is in progress. On one gRPC channel of a Python client, 500 KB receipts had a p50 of 21 and 22 ms beside twelve 4 MB
+uploads, 17 and 18 ms with those on another channel, and 14 ms alone (busy, plaintext). This was not timed without the pause.
+
+HTTP/1.1 has no way to stop a body short of closing the connection, so a refused one is still decrypted, on a bulk loop.
+
+## Handshakes
+
+They run on loops of their own, one per iteration, newest first within each client address. A connection that closes while
+it waits costs no cryptography.
+
+| `benchmarks/haproxy/stall.py`, two CPUs | 0.2.1 (busy) | HAProxy (busy) | Now (quiet) |
+|---|---|---|---|
+| Receipts in time after a stall of 3 s; of 20 s | 5.5 s; over 10 s | 1.0 s; 1.25 s | 1.0 s; 1.0 s |
+| A new client's first reply beside 2,000 handshakes/s, p99 | Over 1 s | 60, 125 ms | 55 ms |
+
+BoringSSL came in at the same time, and the two were not measured apart.
+
+## Cost per byte
+
+| Part of relaying 200 KB, TLS on both sides | µs | Source |
+|---|---|---|
+| AES-128-GCM, twice | 52 | 0.14 s/GiB each |
+| Kernel, loopback TCP in and out | About 180 | 90 for the link's side in [node-links.md](node-links.md) |
+| Roofline | About 230, or 4,300/s | |
+| HAProxy | 370 to 410 | Quiet |
+| This gateway, once compiled | RESULT_RELAY | Quiet |
+
+The profile is flat (busy, gRPC): kernel 45%, of which scheduling and wake-ups are nearly half; copies 11%; BoringSSL 9%;
+the allocator 3%; no Java method above 1%. Netty's TLS handler and HTTP/2 codec copy each byte four times between the
+socket and the body, where HAProxy copies it twice. Sharing the decrypted buffers would save one copy, about 4%, but a
+client could then pin 256 KiB with each small frame, so it was not done. With the I/O on the routing thread, one CPU
+relayed 1,594 gRPC and 1,819 REST requests a second against 1,283 to 1,807 and 1,637 to 1,840: the hand-overs are not the gap.
+
+On one CPU the compilers and the background warm-up take 30 to 40% for the first minute (1,101/s, later 1,807/s).
+
+RESULT_TABLE
+
+## Traps
+
+- A promise belongs to the loop that created it, so a connection moves only when it has no write pending. A channel that
+  closes between two loops fires no `channelInactive`.
+- Netty's epoll listener accepts one connection per iteration, whatever `maxMessagesPerRead` says, because it compares the
+  descriptor with the bytes it expected. The kernel's backlog then made "newest first" oldest first. A test of the order
+  found that; the test of abandoned connections had passed.
+- After a half-close Netty 4.2.21 removes the socket from epoll but believes it is still there, so a reply that does not
+  fit the socket's buffer was cut off. `RestConnection` registers the channel again before it writes.
+- A closed client and a half-closed one both send FIN. The first four bytes of the reply are written ahead, and a reset in
+  answer to them cancels the call.
+- A connection age of 30 s rebalances well, but Python's h2 drops its open streams at any GOAWAY, so such clients would
+  have lost requests in a healthy pool. Connections are now retired when another gateway starts, and otherwise after 30 minutes.
+- Closing a listener resets the connections in its backlog. `IP_MINTTL` makes the kernel drop new SYNs for 2 ms first.
