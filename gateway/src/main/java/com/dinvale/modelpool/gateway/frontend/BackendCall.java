@@ -57,7 +57,7 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         if (state.routingLoop.isCurrentThread()) {
             requestAdmission(early);
         } else {
-            state.routingLoop.loop.execute(() -> requestAdmission(early));
+            connection.getLoop().addRoutingTask(() -> requestAdmission(early));
         }
     }
 
@@ -104,14 +104,14 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             releasePermit(false);
             Objects.requireNonNull(handle).submitInputs(inputs);
         } else {
-            state.routingLoop.loop.execute(() -> submitInputs(inputs));
+            connection.getLoop().addRoutingTask(() -> submitInputs(inputs));
         }
     }
 
     /** Ends the call with {@code failure}, which the front end has decided; if that is null, the caller has gone. */
     void end(@Nullable Failure failure) {
         if (!state.routingLoop.isCurrentThread()) {
-            state.routingLoop.loop.execute(() -> end(failure));
+            connection.getLoop().addRoutingTask(() -> end(failure));
             return;
         }
         releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);
