@@ -5,6 +5,8 @@ that was shared with other work.
 
 ## When to admit
 
+Since 0.3.0 this holds only for bodies up to 32 KiB: [gateway-isolation.md](gateway-isolation.md).
+
 Admitting at the headers would refuse large floods sooner, but a slow sender would hold a quota token and capacity, and the
 `timeout` parameter is in the body. So admission follows the last byte, and precedes the decoding of tensors. Until then
 a request costs only buffer bytes, which have their own budget.

@@ -132,7 +132,7 @@ class ArchitectureTest {
     @Test
     void classesHaveNoLargeCycles() {
         // The simulator's nodes and network all act on one World.
-        List<String> exemptPrefixes = List.of(ROOT + ".simulator.", ROOT + ".gateway.frontend.");
+        List<String> exemptPrefixes = List.of(ROOT + ".simulator.");
 
         assertThat(findCycles(
                         type -> type.getName().replaceFirst("\\$.*", ""),

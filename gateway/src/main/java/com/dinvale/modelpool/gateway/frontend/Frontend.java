@@ -192,8 +192,8 @@ public final class Frontend implements MeterBinder, AutoCloseable {
     /** Closes the ports and every connection, which cancels their calls. Must not be called on an event loop. */
     @Override
     public void close() {
-        handshakeQueues.forEach(queue -> queue.loop.close());
         state.routingLoop.loop.execute(sweepTimer::cancel);
+        handshakeQueues.forEach(queue -> queue.loop.close());
         state.connections.forEach(connection -> connection.execute(connection.channel::close));
         waitUntil(state.connections::isEmpty, CLOSE_TIMEOUT);
         state.codecThreads.close();
