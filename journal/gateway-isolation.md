@@ -15,11 +15,13 @@ Netty can deregister a channel and register it with another loop, TLS state incl
 | Design | Result |
 |---|---|
 | One loop, with reads of large bodies throttled (0.2.1; `--io-threads 0 --critical-io-threads 0`) | The figures above. It throttled critical bodies too. |
-| Shared I/O loops, on which connections with critical calls are never throttled (`--critical-io-threads 0`) | RESULT_SHARED |
-| Separate loops for critical and other models, the latter at a lower thread priority (chosen) | RESULT_SEPARATE |
+| Shared I/O loops, on which connections with critical calls are never throttled (`--critical-io-threads 0`) | `month-end-production` over gRPC: receipt p99 43.2 ms; above 55 ms in 12 of 80 seconds |
+| Separate loops for critical and other models, the latter at a lower thread priority (chosen) | 43.2 ms; above 55 ms in 6 seconds |
 | Every connection on an I/O loop | Not built. It adds four thread wake-ups to each 2 KiB request, which now has none. |
 
-Both of the middle rows are in use: a connection that mixes models goes to a bulk loop once a fifth of its bytes are not
+That is one quiet run each at scale 0.25, where the gateways are far from saturated, and the first had four times the
+other's stolen time. So the measurement favours separate loops only weakly; they were also chosen because critical calls
+then proceed while the bulk loops are blocked (`ConnectionPlacementTest`). Both rows are in use: a connection that mixes models goes to a bulk loop once a fifth of its bytes are not
 critical, and is exempt from throttling there. Connections with only small, admitted calls stay on the routing loop.
 
 ## Admission before the body
@@ -60,7 +62,7 @@ BoringSSL came in at the same time, and the two were not measured apart.
 | Kernel, loopback TCP in and out | About 180 | 90 for the link's side in [node-links.md](node-links.md) |
 | Roofline | About 230, or 4,300/s | |
 | HAProxy | 370 to 410 | Quiet |
-| This gateway, once compiled | RESULT_RELAY | Quiet |
+| This gateway, once compiled | 500 to 610 | Quiet |
 
 The profile is flat (busy, gRPC): kernel 45%, of which scheduling and wake-ups are nearly half; copies 11%; BoringSSL 9%;
 the allocator 3%; no Java method above 1%. Netty's TLS handler and HTTP/2 codec copy each byte four times between the
@@ -70,7 +72,21 @@ relayed 1,594 gRPC and 1,819 REST requests a second against 1,283 to 1,807 and 1
 
 On one CPU the compilers and the background warm-up take 30 to 40% for the first minute (1,101/s, later 1,807/s).
 
-RESULT_TABLE
+On four CPUs the first run reached 2,600 to 3,300/s with only 2.3 of them busy (HAProxy: 8,400 to 9,300). Its six workers
+hash every payload, and are the suspected limit.
+
+## Results
+
+| | 0.2.1 | Now |
+|---|---|---|
+| `month-end-production --scale 0.25`, REST: receipt p99, worst second (quiet, 88af8d8) | Not run | 39.1 ms, 65 ms; none missed; invoice windows met |
+| The same over gRPC | Not run | 43.2 ms, 94 ms (goal: 80); none missed; invoice windows met |
+| 0.1 to 2 MB receipts beside a surge of 0.5 to 8 MB invoices, TLS (busy, f056839) | 33% missed | None of 1,751; p99 51 ms, 43 ms before the surge |
+| Refusal of 4 MB at three times the quota, p99, gRPC; REST (first version, quiet) | 453 ms (busy) | 34; 40 ms, and 83% of the quota admitted |
+| The same with more permits, large requests in the warm-up, and 30 s of it in place of 20 (busy) | | 13; 6.5 ms, and the whole quota |
+
+The three changes of the last row were not measured apart. The gateway's peak was 798 MiB resident under floods of 30 KB to
+30 MB requests for four models at once.
 
 ## Traps
 

@@ -13,5 +13,3 @@ model times, so each reply now carries them.
 | 1% of calls without a `traceparent` are sampled | The SDK's default is all of them: 10,000 spans a second at month-end. |
 | The JDK's HTTP client sends the spans | The default sender brings OkHttp and Kotlin's library. OTLP over gRPC is therefore not tested. |
 | The access log has a rate limit per model | With one limit, invoice refusals would hide the late receipt that the log is for. |
-
-RESULT_COST
