@@ -117,7 +117,7 @@ on these machines (`huge-pages.md`).
   sends itself 384 KiB when it starts, so that the hops link their code at the same time. Its own gain was not
   measured then. It has since been removed: with
   the ahead-of-time cache, `benchmarks/transfer/cold-fetch 12` showed that it only moves 45 ms of CPU time from the first fetch to
-  the start. That fetch took 1.8 to 3.2 s with it (three runs) and 1.9 to 2.7 s without (two), on a busy machine.
+  the start. In three runs each, that fetch took 1.8 to 3.2 s with it and 1.8 to 2.7 s without, on a busy machine.
 - **Store permits.** The leader let 16 fetches read the store at a time, and no fetch wait for over 2 s. That never had a measured
   gain of its own, and loads now have one budget per machine, so it is gone. `--no-transfer-priorities` no longer has an effect.
 - **`gc` against approval.** A lookup for approval resets the artifact's idle time, and the store deletes only what is still
