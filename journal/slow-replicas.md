@@ -48,3 +48,15 @@ replicas stopped for 50 or 90 of every 100 ms. Every gateway tries every slow re
 
 Eight seconds for all also lengthened the false verdicts with log-normal service times, which put 2.5% of those requests on shared slots instead of 1%. Higher odds cured that and lost the gain, because
 each gateway then needs one more slow request per replica. A stall is a late execution that its CPU time does not explain, so it is never a large request.
+
+## Real processes
+
+Single runs on 12 CPUs of a machine that was busy with other work.
+
+| Run | Result |
+|---|---|
+| `bin/modelpool bench benchmarks/dispatch/slow-workers.json --scale 0.1 --compute wait --size-scale 1/256 --warm-up 10`, 9f6b1db: 4 of 16 receipt replicas stopped for 50, 67 and then 90 of every 100 ms | All 19,906 receipts in time; p99 36.9 ms, and 72 ms in the first second of each slowdown |
+| 438ed3b, `burn`: two of 20 workers share their CPU with two or three busy processes | None of 5,616 receipts missed; p99 37 to 41 ms. 0.2.1 missed 2% |
+
+The small models' p99 in the first run was 67 ms, and up to 190 ms in single seconds. A model that is not critical waits a ninth of its deadline before it suspects a worker, so it learns of a slow one later.
+An earlier run at scale 0.08, on CPUs shared with builds at a load average of 90, missed 2.3% of the receipts, most of them before the first slowdown; every model failed in those seconds, and I did not isolate the cause.
