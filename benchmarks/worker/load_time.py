@@ -6,12 +6,8 @@ of load_ms. With "busy", a standard model saturates both slots. With "disk", the
 """
 
 import argparse
-import contextlib
-import json
 import os
-import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 from local_pool import Pool, start_pool
@@ -19,19 +15,6 @@ from local_pool import Pool, start_pool
 # A virtual machine may return memory to its host once it has been free for some seconds.
 SETTLE_SECONDS = 6
 BUSY_CLIENT_COUNT = 3
-
-
-def push_model(pool: Pool, name: str, load_ms: int, size_mib: int) -> dict[str, object]:
-    path = pool.directory / name
-    with path.open("wb") as file:
-        file.write(json.dumps({"compute_ms": 100, "load_ms": load_ms, "compute": "burn"}).encode() + b"\n")
-        block = os.urandom(1 << 20)
-        for _ in range(size_mib - 1):
-            file.write(block)
-    digest = pool.run_command("push", str(path)).split()[0]
-    path.unlink()
-    limits = {"quota": {"rate": 1000}, "reserve": {"replicas": 1}, "memory": f"{size_mib}MiB"}
-    return {"name": name, "approved_digests": [digest], **limits}
 
 
 def set_page_cache(pool: Pool, role: str, resident: bool) -> None:
@@ -44,34 +27,13 @@ def set_page_cache(pool: Pool, role: str, resident: bool) -> None:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-@contextlib.contextmanager
-def saturate_slots(pool: Pool, client_count: int) -> Iterator[None]:
-    stopped = threading.Event()
-    request = {"inputs": [{"name": "input", "datatype": "BYTES", "shape": [1], "data": ["x"]}]}
-
-    def send_requests() -> None:
-        while not stopped.is_set():
-            if pool.send_request("gateway", "POST", "/v2/models/neighbour/infer", request) != 200:
-                time.sleep(0.05)
-
-    clients = [threading.Thread(target=send_requests) for _ in range(client_count)]
-    for client in clients:
-        client.start()
-    try:
-        yield
-    finally:
-        stopped.set()
-        for client in clients:
-            client.join()
-
-
 def measure_loads(pool: Pool, size_mib: int) -> None:
-    neighbour, large = push_model(pool, "neighbour", 0, 32), push_model(pool, "large", 3000, size_mib)
+    neighbour, large = pool.push_model("neighbour", 100, 0, 32), pool.push_model("large", 100, 3000, size_mib)
     for source, client_count in [("store", 0), *((s, c) for s in ("cache", "disk") for c in (0, BUSY_CLIENT_COUNT))]:
         pool.apply_models(neighbour)
         set_page_cache(pool, "store", source == "store")
         set_page_cache(pool, "worker", source == "cache")
-        with saturate_slots(pool, client_count):
+        with pool.saturate_slots("neighbour", client_count):
             time.sleep(SETTLE_SECONDS)
             seconds = pool.apply_models(neighbour, large)
         print(f"{source} {'busy' if client_count else 'idle'} {seconds:.1f} s", end="; ", flush=True)
