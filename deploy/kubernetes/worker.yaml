@@ -21,7 +21,9 @@ spec:
       containers:
         - name: worker
           image: modelpool
-          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [SYS_NICE]}}
+          # Ranks the event loop and critical models above other threads. Where policy forbids SYS_NICE, remove both.
+          command: [setpriv-nice, --inh-caps=+sys_nice, --ambient-caps=+sys_nice, modelpool]
           args:
             - worker
             - --id=$(POD_NAME)
@@ -30,6 +32,8 @@ spec:
             - --controllers=controller-0.controller:8101,controller-1.controller:8101,controller-2.controller:8101
             - --store=https://store-0.store:8300
             - --memory=3GiB
+            # Running requests get 15 s more, which leaves 15 s of the grace period.
+            - --drain-timeout=90s
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           ports:
@@ -38,7 +42,8 @@ spec:
             - {name: artifact, containerPort: 8202}
           readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2}
           livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30}
-          resources: {requests: {cpu: "2", memory: 4Gi}, limits: {cpu: "2", memory: 4Gi}}
+          # With the static CPU manager, four CPUs of two hardware threads per core are two slots.
+          resources: {requests: {cpu: "4", memory: 4Gi}, limits: {cpu: "4", memory: 4Gi}}
           volumeMounts:
             - {name: tls, mountPath: /etc/modelpool/tls}
             - {name: data, mountPath: /var/lib/modelpool}

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker;
 
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Cancel;
@@ -9,7 +10,6 @@ import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
@@ -135,7 +135,10 @@ final class WorkerFixture implements AutoCloseable {
     void startLoad(ModelPolicy.Builder model) {
         loop.callAndWait(() -> {
             policy.addModels(model).setRevision(++sequence);
-            core.applyPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy).build());
+            core.applyPolicyExcerpt(new PolicySnapshot(policy.build())
+                    .createExcerpt(policy.getModelsList().stream()
+                            .map(ModelPolicy::getName)
+                            .toList()));
             core.applyAssignment(Assignment.newBuilder()
                     .setSequence(++sequence)
                     .addReplicas(DesiredReplica.newBuilder()

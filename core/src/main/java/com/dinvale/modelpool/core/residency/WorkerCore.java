@@ -3,9 +3,7 @@ package com.dinvale.modelpool.core.residency;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
-import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -58,7 +56,7 @@ public final class WorkerCore<P> {
         this.spec = spec;
         this.leader = leader;
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
-        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyRelayedPolicy);
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
             @Override
             public void onFailure(ReplicaFailure failure) {
@@ -108,26 +106,10 @@ public final class WorkerCore<P> {
         return residency.isEmpty();
     }
 
-    /** Applies a whole policy or a difference, unless it is older, and drops the digests that it revokes. */
-    public void applyPolicyUpdate(PolicyUpdate update) {
-        adoptPolicy(policy.applyUpdate(update));
-    }
-
-    /** As {@link #applyPolicyUpdate}; an excerpt that omits the model of a replica is ignored too. */
+    /** Drops the digests that {@code excerpt} revokes. Ignores one that is older, or that omits the model of a replica. */
     public void applyPolicyExcerpt(PolicyExcerpt excerpt) {
-        adoptPolicy(policy.applyExcerpt(
-                excerpt, listReplicas().stream().map(ReplicaStatus::getModel).toList()));
-    }
-
-    private void applyRelayedPolicy(GatewayMessage message) {
-        if (message.hasPolicyExcerpt()) {
-            applyPolicyExcerpt(message.getPolicyExcerpt());
-        } else {
-            applyPolicyUpdate(message.getPolicyUpdate());
-        }
-    }
-
-    private void adoptPolicy(PolicySnapshot next) {
+        PolicySnapshot next = policy.applyExcerpt(
+                excerpt, listReplicas().stream().map(ReplicaStatus::getModel).toList());
         boolean newer = next.getRevision() != policy.getRevision();
         policy = next;
         if (newer) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
 import com.dinvale.modelpool.api.proto.Progress;
@@ -32,7 +33,7 @@ public final class DispatchEndpoint<P> {
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
-    private final Consumer<GatewayMessage> policyRelay;
+    private final Consumer<PolicyExcerpt> policyRelay;
     private final List<Session> sessions = new ArrayList<>();
     private final Map<Refused.Cause, AtomicLong> refusalCounts = createCounters(Refused.Cause.class);
     private final Map<Completed.Status, AtomicLong> completionCounts = createCounters(Completed.Status.class);
@@ -40,13 +41,13 @@ public final class DispatchEndpoint<P> {
     private long totalServiceNanos;
     private long totalQueueNanos;
 
-    /** {@code policyRelay} receives the messages in which gateways relay the policy. */
+    /** {@code policyRelay} receives the excerpts that gateways relay. */
     public DispatchEndpoint(
             Scheduler scheduler,
             SlotScheduler<P> slots,
             Payloads<P> payloads,
             Supplier<PolicySnapshot> policy,
-            Consumer<GatewayMessage> policyRelay) {
+            Consumer<PolicyExcerpt> policyRelay) {
         this.scheduler = scheduler;
         this.slots = slots;
         this.payloads = payloads;
@@ -156,7 +157,7 @@ public final class DispatchEndpoint<P> {
                     }
                 }
                 case PROBE -> onProbe(message.getProbe());
-                case POLICY_EXCERPT, POLICY_UPDATE -> policyRelay.accept(message);
+                case POLICY_EXCERPT -> policyRelay.accept(message.getPolicyExcerpt());
                 default -> {}
             }
         }

@@ -26,6 +26,8 @@ import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One process of a production {@link WorkerCore}, with timed loads and an ordered link to the planner. */
 final class SimulatedWorker {
@@ -125,7 +127,10 @@ final class SimulatedWorker {
     }
 
     private void applyPolicy(PolicySnapshot policy) {
-        core.applyPolicyUpdate(policy.createUpdate(core.getPolicy()));
+        core.applyPolicyExcerpt(policy.createExcerpt(Stream.concat(
+                        policy.getPolicy().getModelsList().stream().map(ModelPolicy::getName),
+                        core.listReplicas().stream().map(ReplicaStatus::getModel))
+                .collect(Collectors.toSet())));
     }
 
     void receiveAssignment(Assignment assignment) {

@@ -9,9 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
-import com.dinvale.modelpool.api.proto.GatewayMessage;
-import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import java.util.List;
@@ -48,22 +45,6 @@ class ResidencyTest {
 
         assertThat(worker.failures.getFirst().getMessage()).contains("--allow-process-runtime");
         assertThat(worker.processes).isEmpty();
-    }
-
-    @Test
-    void appliesADifferenceThatAGatewayOfThePreviousReleaseRelays() {
-        fillWorker();
-        long revision = worker.core.getPolicy().getRevision();
-        PolicyUpdate.Builder update = PolicyUpdate.newBuilder()
-                .setBaseRevision(revision)
-                .setPolicy(Policy.newBuilder().setRevision(revision + 1))
-                .addRemovedModels("first");
-
-        worker.session.onMessage(
-                GatewayMessage.newBuilder().setPolicyUpdate(update).build(), null);
-
-        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(revision + 1);
-        assertThat(worker.listReplicas()).containsExactly("critical READY", "first DRAINING", "second READY");
     }
 
     @Test

@@ -323,9 +323,7 @@ final class VirtualPool {
             slots = new SlotScheduler<>(clock, slotCount);
             endpoint = new DispatchEndpoint<>(
                     clock, slots, this, () -> stalePolicy != null ? stalePolicy : policy, message -> {
-                        stalePolicy = stalePolicy == null
-                                ? null
-                                : stalePolicy.applyExcerpt(message.getPolicyExcerpt(), List.of());
+                        stalePolicy = stalePolicy == null ? null : stalePolicy.applyExcerpt(message, List.of());
                         publishTable();
                     });
             table = ReplicaTable.newBuilder()
