@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Measures 20 ms requests beside bulk requests that saturate one two-slot worker. All of them burn CPU time.
 
-Run it on two CPUs. With --bulk-policy, the worker has spare slots, so that the kernel's priorities decide instead.
+The worker gets the first two CPUs, and the other nodes and the clients the rest.
+With --bulk-policy, the worker has spare slots, so that the kernel's priorities decide instead.
 """
 
 import argparse
+import contextlib
 import os
 import random
 import threading
@@ -14,8 +16,8 @@ from pathlib import Path
 from local_pool import Pool, start_pool
 
 WARM_UP_SECONDS = 10
-SECONDS = 30
-MEAN_GAP_SECONDS = 0.05
+SECONDS = 40
+MEAN_GAP_SECONDS = 0.1
 BULK_MS = 100
 SMALL_MS = 20
 
@@ -27,6 +29,13 @@ def demote_model_processes(pool: Pool, policy: str) -> None:
                 os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
                 if policy == "idle":
                     os.sched_setscheduler(int(thread.name), os.SCHED_IDLE, os.sched_param(0))
+
+
+def move_other_nodes(pool: Pool, cpus: list[int]) -> None:
+    for pid in [os.getpid(), *(pool.get_node(role)["pid"] for role in ("gateway", "controller", "store"))]:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cpus)
 
 
 def measure_latencies(pool: Pool, client_count: int) -> None:
@@ -59,7 +68,10 @@ def main() -> None:
     parser.add_argument("installation", type=Path, help="a checkout or an installation")
     parser.add_argument("--bulk-policy", choices=["nice", "idle"])
     arguments = parser.parse_args()
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cpus[:2])
     with start_pool(arguments.installation, slot_count=8 if arguments.bulk_policy else 2) as pool:
+        move_other_nodes(pool, cpus[2:])
         bulk = pool.push_model("bulk", BULK_MS, 0, 32) | {"priority": "bulk"}
         pool.apply_models(bulk)
         if arguments.bulk_policy:

@@ -24,9 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The example of the process runtime in a cluster. Needs a {@code python3} with Pillow. */
 class ProcessExampleTest {
-    private static String runPython(String code, Object... arguments) {
-        return CommandResult.runCommand(List.of("python3", "-c", code.formatted(arguments)))
-                .requireSuccess();
+    private static void runPython(String code) {
+        CommandResult.runCommand(List.of("python3", "-c", code)).requireSuccess();
     }
 
     private static HttpResponse<String> sendImage(ClusterNode gateway, byte[] image)
@@ -64,10 +63,9 @@ class ProcessExampleTest {
         assumeTrue(
                 CommandResult.runCommand(List.of("python3", "-c", "import PIL")).exitStatus() == 0, "needs Pillow");
         Path jpeg = directory.resolve("gray.jpg");
-        runPython("from PIL import Image; Image.new('RGB', (64, 64), (128, 128, 128)).save('%s')", jpeg);
-        runPython(
-                "import shutil; shutil.make_archive('%s/color', 'zip', '%s/examples/process')",
-                directory, TestCluster.CHECKOUT);
+        runPython("from PIL import Image; Image.new('RGB', (64, 64), (128, 128, 128)).save('%s')".formatted(jpeg));
+        runPython("import shutil; shutil.make_archive('%s/color', 'zip', '%s/examples/process')"
+                .formatted(directory, TestCluster.CHECKOUT));
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
             ClusterNode node = cluster.getProcesses().getNode("worker-0");
             Posix.sendSignal(node.pid(), Posix.SIGKILL);
