@@ -3,12 +3,9 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ChunkManifest;
-import com.dinvale.modelpool.artifact.FileSlices;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -21,6 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +64,7 @@ final class ImageLoad {
         this.loop = loop;
         this.artifact = artifact;
         this.result = result;
-        image = new MemoryFile(artifact.getDigest());
+        image = new MemoryFile(artifact.getDigest(), artifact.getSizeBytes());
         int threadCount = Math.clamp(
                 artifact.getSizeBytes() / MIN_BYTES_PER_THREAD,
                 1,
@@ -150,14 +148,16 @@ final class ImageLoad {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** A chunk stays in the CPU's cache from its read through its hash to its write. */
+    /** A block stays in the CPU's cache from its read through its hashes to its write. */
     private void readChunks(Path file, ChunkManifest manifest, AtomicInteger nextIndex) {
-        try (FileChannel source = FileChannel.open(file)) {
-            for (int index = nextIndex.getAndIncrement();
+        int chunksPerBlock = MemoryFile.HUGE_PAGE_BYTES / manifest.getChunkBytes();
+        try (BlockReader source = new BlockReader(file, artifact.getSizeBytes())) {
+            for (int index = nextIndex.getAndAdd(chunksPerBlock);
                     index < manifest.getChunkCount() && !result.isDone();
-                    index = nextIndex.getAndIncrement()) {
-                if (!writtenChunks.contains(index)) {
-                    copyChunk(source, manifest, index);
+                    index = nextIndex.getAndAdd(chunksPerBlock)) {
+                int endIndex = Math.min(index + chunksPerBlock, manifest.getChunkCount());
+                if (!IntStream.range(index, endIndex).allMatch(writtenChunks::contains)) {
+                    copyBlock(source, manifest, index, endIndex);
                 }
             }
         } catch (IOException e) {
@@ -165,16 +165,19 @@ final class ImageLoad {
         }
     }
 
-    private void copyChunk(FileChannel source, ChunkManifest manifest, int index) throws IOException {
-        ByteBuf data = FileSlices.readSlice(
-                ByteBufAllocator.DEFAULT, source, manifest.getChunkOffset(index), manifest.getChunkLength(index));
+    private void copyBlock(BlockReader source, ChunkManifest manifest, int firstIndex, int endIndex)
+            throws IOException {
+        ByteBuf block = source.readBlock(manifest.getChunkOffset(firstIndex));
         try {
-            if (!manifest.verifyChunk(index, data.nioBuffer())) {
-                throw new IOException("chunk " + index + " does not match its approved hash");
+            for (int index = firstIndex; index < endIndex; index++) {
+                ByteBuf data = block.readSlice(manifest.getChunkLength(index));
+                if (!manifest.verifyChunk(index, data.nioBuffer())) {
+                    throw new IOException("chunk " + index + " does not match its approved hash");
+                }
+                writeChunk(manifest, index, data);
             }
-            writeChunk(manifest, index, data);
         } finally {
-            data.release();
+            block.release();
         }
     }
 

@@ -1,0 +1,65 @@
+package com.dinvale.modelpool.artifact.transfer;
+
+import com.dinvale.modelpool.api.Libc;
+import com.dinvale.modelpool.artifact.FileSlices;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * Reads a cached file once, for its image, and frees its page cache behind it. The image then gets those pages instead
+ * of new ones, whose first touch costs a virtual machine 2 to 4 s per GiB (journal/artifact-image.md).
+ */
+final class BlockReader implements Closeable {
+    /** Several readers take turns, which defeats the kernel's own read-ahead. */
+    private static final long READ_AHEAD_BYTES = 16 << 20;
+
+    /** A smaller file stays in the page cache, where peers read it. */
+    private static final long MIN_RECYCLED_FILE_BYTES = 64 << 20;
+
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
+    private static final MemorySegment FADVISE = Libc.findFunction("posix_fadvise");
+
+    private final long sizeBytes;
+    private final FileChannel channel;
+
+    /** For the advice only, which has no effect if this is -1. */
+    private final int descriptor;
+
+    BlockReader(Path file, long sizeBytes) throws IOException {
+        this.sizeBytes = sizeBytes;
+        channel = FileChannel.open(file);
+        try (Arena arena = Arena.ofConfined()) {
+            descriptor = Libc.callFunction(
+                    Libc.findFunction("open"),
+                    arena.allocateFrom(file.toString()).address(),
+                    O_CLOEXEC,
+                    0,
+                    0);
+        }
+    }
+
+    /** Returns the huge page's worth of bytes at {@code offset}, or the rest of the file. */
+    ByteBuf readBlock(long offset) throws IOException {
+        int length = (int) Math.min(MemoryFile.HUGE_PAGE_BYTES, sizeBytes - offset);
+        Libc.callFunction(FADVISE, descriptor, offset + READ_AHEAD_BYTES, length, POSIX_FADV_WILLNEED);
+        ByteBuf data = FileSlices.readSlice(ByteBufAllocator.DEFAULT, channel, offset, length);
+        if (sizeBytes >= MIN_RECYCLED_FILE_BYTES) {
+            Libc.callFunction(FADVISE, descriptor, offset, length, POSIX_FADV_DONTNEED);
+        }
+        return data;
+    }
+
+    @Override
+    public void close() throws IOException {
+        Libc.callFunction(Libc.findFunction("close"), descriptor, 0, 0, 0);
+        channel.close();
+    }
+}
