@@ -48,7 +48,7 @@ final class BlockReader implements Closeable {
 
     /** Returns the huge page's worth of bytes at {@code offset}, or the rest of the file. */
     ByteBuf readBlock(long offset) throws IOException {
-        int length = (int) Math.min(MemoryFile.HUGE_PAGE_BYTES, sizeBytes - offset);
+        int length = (int) Math.min(PagePrefaulter.HUGE_PAGE_BYTES, sizeBytes - offset);
         Libc.callFunction(FADVISE, descriptor, offset + READ_AHEAD_BYTES, length, POSIX_FADV_WILLNEED);
         ByteBuf data = FileSlices.readSlice(ByteBufAllocator.DEFAULT, channel, offset, length);
         if (sizeBytes >= MIN_RECYCLED_FILE_BYTES) {

@@ -64,7 +64,7 @@ final class ImageLoad {
         this.loop = loop;
         this.artifact = artifact;
         this.result = result;
-        image = new MemoryFile(artifact.getDigest(), artifact.getSizeBytes());
+        image = new MemoryFile(artifact.getDigest());
         int threadCount = Math.clamp(
                 artifact.getSizeBytes() / MIN_BYTES_PER_THREAD,
                 1,
@@ -150,7 +150,7 @@ final class ImageLoad {
 
     /** A block stays in the CPU's cache from its read through its hashes to its write. */
     private void readChunks(Path file, ChunkManifest manifest, AtomicInteger nextIndex) {
-        int chunksPerBlock = MemoryFile.HUGE_PAGE_BYTES / manifest.getChunkBytes();
+        int chunksPerBlock = PagePrefaulter.HUGE_PAGE_BYTES / manifest.getChunkBytes();
         try (BlockReader source = new BlockReader(file, artifact.getSizeBytes())) {
             for (int index = nextIndex.getAndAdd(chunksPerBlock);
                     index < manifest.getChunkCount() && !result.isDone();
