@@ -261,6 +261,21 @@ class ModelPoolClientTest {
     }
 
     @Test
+    void earlyRefusalsOfLargeRequestsLoseNoOtherAttempt() {
+        first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 60_000);
+        InferenceRequest large = createRequest(new byte[256 << 10], TIMEOUT);
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            for (int round = 0; round < 20; round++) {
+                assertThat(IntStream.range(0, 30)
+                                .mapToObj(index -> client.inferAsync(large))
+                                .toList())
+                        .allSatisfy(reply -> assertThat(reply.join()).isInstanceOf(Overload.class));
+            }
+        }
+    }
+
+    @Test
     void cancellationAndCloseEndTheCall() throws InterruptedException {
         first.holding = true;
         CompletableFuture<InferenceReply> pending;

@@ -333,6 +333,8 @@ final class GatewayConnection extends BatchingHttp2Handler {
             initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES));
             // The timeout differs in every request, so indexing it would evict the fields that repeat.
             headerSensitivityDetector((name, value) -> WireHeaders.TIMEOUT.contentEquals(name));
+            // A gateway resets the stream of every request that it refuses before the end of the body.
+            decoderEnforceMaxRstFramesPerWindow(0, 0);
             encoderEnforceMaxRstFramesPerWindow(0, 0);
             return super.build();
         }

@@ -43,6 +43,7 @@ final class RoutedCall {
     private final List<Gateway> refusingGateways = new ArrayList<>(0);
     private @Nullable Future<?> deadlineTimer;
     private @Nullable Failure lastFailure;
+    private String lossCause = "";
     private long nextAttemptNanos;
     private int attemptCount;
     private boolean possiblyExecuted;
@@ -199,7 +200,8 @@ final class RoutedCall {
         } else if (overload && possiblyExecuted) {
             // An overload promises that the request was never executed.
             response.body().release();
-            endWithoutResult("an attempt was lost, and its retry was refused with " + failure.message());
+            endWithoutResult(
+                    "an attempt was lost" + lossCause + ", and its retry was refused with " + failure.message());
         } else {
             endWithResponse(response);
         }
@@ -207,6 +209,7 @@ final class RoutedCall {
 
     private void handleLoss(Attempt attempt, String cause, boolean reachedGateway) {
         possiblyExecuted |= reachedGateway;
+        lossCause = " (" + cause + ")";
         if (!attempts.isEmpty()) {
             return;
         }
