@@ -6,6 +6,7 @@ Usage: check_onnx.py create DIRECTORY, or check_onnx.py check DIRECTORY HTTP_ADD
 import http.client
 import json
 import sys
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -74,6 +75,18 @@ def create_models(directory: Path) -> None:
     save_graph(helper.make_graph(nodes, "greedy", inputs, [describe_matrix("sum", "FLOAT")]), directory)
 
     create_interface_models(directory)
+    create_archive(directory)
+
+
+def create_archive(directory: Path) -> None:
+    """Archives the classifier with external weights, as PyTorch names the files and macOS compresses their directory."""
+    model = onnx.load(directory / "classifier.onnx")
+    options = {"save_as_external_data": True, "location": "external.onnx.data", "size_threshold": 0}
+    onnx.save(model, directory / "external.onnx", **options)
+    with zipfile.ZipFile(directory / "external.zip", "w") as archive:
+        for name in ["external.onnx", "external.onnx.data"]:
+            archive.write(directory / name, f"export/{name}")
+        archive.writestr("__MACOSX/._external.onnx", "metadata")
 
 
 def create_interface_models(directory: Path) -> None:
@@ -205,6 +218,7 @@ def check_models(directory: Path, http_address: str, grpc_address: str) -> None:
         assert "probabilities" in str(client.get_model_metadata("classifier"))
         for batch_size in [1, 7, 5000]:
             compare_outputs(protocol, client, directory, "classifier", {"features": features[:batch_size]})
+        compare_outputs(protocol, client, directory, "external", {"features": features[:7]})
         for row_count in [2, 0]:
             compare_outputs(protocol, client, directory, "datatypes", create_matrices(row_count))
         expect_error(protocol, client, "classifier", {"features": features[:, :3]}, "BAD_REQUEST", "[-1, 4]")

@@ -31,7 +31,10 @@ final class OnnxModel implements Model {
             session = createSession(artifact, arena);
             signature = readSignature(arena);
         } catch (InvalidInputException | OperationFailedException e) {
-            throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage(), e);
+            String advice = String.valueOf(e.getMessage()).contains("External data")
+                    ? "; push a ZIP archive of the model and its external weights"
+                    : "";
+            throw new InvalidInputException("ONNX Runtime cannot load the artifact: " + e.getMessage() + advice, e);
         }
     }
 

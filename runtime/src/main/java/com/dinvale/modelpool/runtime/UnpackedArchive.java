@@ -11,10 +11,10 @@ import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -155,19 +155,31 @@ final class UnpackedArchive {
         }
     }
 
-    /** Returns the file called {@code name} at the top of the archive, or else in exactly one directory there. */
-    Path findFile(String name) throws IOException {
-        List<Path> matches;
-        try (Stream<Path> paths =
-                Files.find(directory, 2, (path, attributes) -> attributes.isRegularFile() && path.endsWith(name))) {
-            matches = paths.sorted(Comparator.comparingInt(Path::getNameCount)).toList();
+    /**
+     * Returns the file that matches the first of {@code globs} that any file matches. It must be the only match at the top
+     * of the archive, or else in the directories there. Hidden files, such as the metadata that macOS adds, never match.
+     */
+    Path findFile(String... globs) throws IOException {
+        List<Path> files;
+        try (Stream<Path> paths = Files.find(directory, 2, (_, attributes) -> attributes.isRegularFile())) {
+            files = paths.filter(path -> !path.toFile().isHidden()).toList();
         }
-        if (matches.isEmpty()
-                || (matches.size() > 1 && !directory.equals(matches.getFirst().getParent()))) {
-            throw new InvalidInputException("the archive has " + matches.size() + " files called " + name
-                    + " at its top or in a directory there; expected 1");
+        List<Path> matches = List.of();
+        for (int index = 0; index < globs.length && matches.isEmpty(); index++) {
+            PathMatcher matcher = directory.getFileSystem().getPathMatcher("glob:" + globs[index]);
+            matches = files.stream()
+                    .filter(path -> matcher.matches(path.getFileName()))
+                    .toList();
         }
-        return matches.getFirst();
+        List<Path> topMatches = matches.stream()
+                .filter(path -> directory.equals(path.getParent()))
+                .toList();
+        List<Path> candidates = topMatches.isEmpty() ? matches : topMatches;
+        if (candidates.size() != 1) {
+            throw new InvalidInputException("the archive has " + candidates.size() + " files called "
+                    + String.join(" or ", globs) + " at its top or in a directory there; expected 1");
+        }
+        return candidates.getFirst();
     }
 
     boolean hasChanged() {

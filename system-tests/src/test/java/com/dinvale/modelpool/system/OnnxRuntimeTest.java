@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** ONNX models through unmodified tritonclient. Needs a {@code python} with onnx, onnxruntime and tritonclient. */
 class OnnxRuntimeTest {
-    private static final List<String> MODELS =
-            List.of("classifier", "datatypes", "bfloat", "ranks", "greedy", "interface", "constant", "zipmap");
+    private static final List<String> MODELS = List.of(
+            "classifier", "datatypes", "bfloat", "ranks", "greedy", "interface", "constant", "zipmap", "external");
 
     private static CommandResult runPython(String... arguments) {
         List<String> command = new ArrayList<>(List.of("env", "ORT_DISABLE_TELEMETRY=1", "python"));
@@ -52,7 +52,9 @@ class OnnxRuntimeTest {
                              quota: {rate: 1000}, reserve: {replicas: 1}}
                         """.formatted(
                                 model,
-                                cluster.getCluster().pushFiles(List.of(directory.resolve(model + ".onnx"))),
+                                cluster.getCluster()
+                                        .pushFiles(List.of(directory.resolve(
+                                                model + (model.equals("external") ? ".zip" : ".onnx")))),
                                 model.equals("interface") ? "256MiB" : "16MiB"));
             }
             cluster.applyPool(pool.toString());
