@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -41,6 +42,8 @@ import tools.jackson.databind.json.JsonMapper;
 public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
     public static final int MAX_BYTES = 16 << 20;
     public static final int MAX_MODELS = 20_000;
+
+    private static final Pattern TAB_INDENTATION = Pattern.compile("^ *+\\t[ \\t]*+\\S", Pattern.MULTILINE);
 
     /** Reads JSON if the name ends in {@code .json}, and otherwise YAML. {@code -} is standard input. */
     public static PoolFile readFile(Path file) {
@@ -83,15 +86,16 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
                 .setMaxAliasesForCollections(4 * MAX_MODELS)
                 .build();
         List<Object> documents = new ArrayList<>();
+        String text = decodeText(content);
         try {
             // The library rejects tabs in positions where YAML and JSON allow them, and no valid value contains one.
-            new Load(settings)
-                    .loadAllFromString(decodeText(content).replace('\t', ' '))
-                    .forEach(documents::add);
+            new Load(settings).loadAllFromString(text.replace('\t', ' ')).forEach(documents::add);
         } catch (RuntimeException e) {
             // The library also reports bad input with general exceptions, such as NumberFormatException.
+            String advice =
+                    TAB_INDENTATION.matcher(text).find() ? "\nthe file is indented with tabs; YAML needs spaces" : "";
             throw new InvalidInputException(
-                    "invalid YAML: " + String.valueOf(e.getMessage()).strip(), e);
+                    "invalid YAML: " + String.valueOf(e.getMessage()).strip() + advice, e);
         } catch (StackOverflowError e) {
             throw new InvalidInputException("invalid YAML: collections are nested too deeply", e);
         }

@@ -141,6 +141,12 @@ class PoolFileTest {
     }
 
     @Test
+    void errorNamesTabIndentation() {
+        assertThatThrownBy(() -> PoolFile.parseYaml(SAMPLE.replace("  - name", "\t- name")))
+                .hasMessageContaining("indented with tabs");
+    }
+
+    @Test
     void emptyApprovedDigestsOverrideTheActiveDigest() {
         ModelPolicy model = PoolFile.parseYaml("models: [{name: a, approved_digests: [], active_digest: '"
                         + FIRST_DIGEST + "', quota: {rate: 3}}]")
