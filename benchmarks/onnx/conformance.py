@@ -1,17 +1,18 @@
 #!/usr/bin/env python3
 """Sends ONNX's backend test cases through a local cluster, and lists those that only ONNX Runtime itself passes.
 
-Needs onnx, onnxruntime and tritonclient. Cases with sequences, optional values or 4- and 8-bit floats are left out,
-because the protocol cannot carry them.
+Needs onnx, onnxruntime and tritonclient. Left out are the cases that ONNX Runtime does not implement, and those with
+sequences or with 2-bit, 4-bit or 8-bit float elements, which the protocol cannot carry. With onnx before 1.22, seven
+Attention cases fail: they expect behaviour that the specification and the pool's ONNX Runtime have since corrected.
 """
 
 import argparse
+import contextlib
 import itertools
-import json
-import subprocess
+import re
 import sys
-import tempfile
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,13 +21,14 @@ import numpy as np
 import onnx
 import onnxruntime
 import tritonclient.grpc as triton
+from local_cluster import Cluster, start_cluster
 from numpy.typing import NDArray
 from onnx import numpy_helper
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
-MODELPOOL = Path(__file__).resolve().parents[2] / "bin/modelpool"
 BATCH_SIZE = 40
 LOAD_TIMEOUT_SECONDS = 120
+UNSUPPORTED_TYPE = re.compile(r"seq|map|float[48]|int[24]\)")
 Tensors = dict[str, NDArray[Any]]
 
 
@@ -36,11 +38,19 @@ class Case:
     model_file: Path
     inputs: Tensors
     expected_outputs: Tensors
+    passes_directly: bool
 
 
-def read_tensors(directory: Path, prefix: str, names: list[str]) -> Tensors:
-    files = [directory / f"{prefix}_{index}.pb" for index in range(len(names))]
-    return {name: numpy_helper.to_array(onnx.load_tensor(file)) for name, file in zip(names, files, strict=True)}
+def read_tensors(directory: Path, prefix: str, values: Iterable[onnx.ValueInfoProto]) -> Tensors:
+    """Leaves out an optional value that is empty."""
+    tensors = {}
+    for index, value in enumerate(values):
+        data = (directory / f"test_data_set_0/{prefix}_{index}.pb").read_bytes()
+        is_optional = value.type.HasField("optional_type")
+        tensor = onnx.OptionalProto.FromString(data).tensor_value if is_optional else onnx.TensorProto.FromString(data)
+        if tensor.data_type:
+            tensors[value.name] = numpy_helper.to_array(tensor)
+    return tensors
 
 
 def is_close(actual: NDArray[Any] | None, expected: NDArray[Any]) -> bool:
@@ -48,34 +58,45 @@ def is_close(actual: NDArray[Any] | None, expected: NDArray[Any]) -> bool:
         return False
     if expected.dtype == object:
         return [item.decode() if isinstance(item, bytes) else item for item in actual.flat] == list(expected.flat)
-    return np.allclose(actual, expected, rtol=1e-3, atol=1e-5, equal_nan=True)
+    if expected.dtype.kind in "iub":
+        return np.array_equal(actual, expected)
+    return np.allclose(actual.astype(float), expected.astype(float), rtol=1e-3, atol=1e-5, equal_nan=True)
 
 
-def load_case(directory: Path) -> Case | None:
-    """Returns None unless the case has only tensors, and ONNX Runtime passes it."""
+def load_case(model_file: Path) -> Case | None:
+    """Returns None for a case that is left out."""
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = None
     try:
-        session = onnxruntime.InferenceSession(directory / "model.onnx")
-        if not all(node.type.startswith("tensor") for node in session.get_inputs() + session.get_outputs()):
+        session = onnxruntime.InferenceSession(model_file, options)
+        if any(UNSUPPORTED_TYPE.search(node.type) for node in session.get_inputs() + session.get_outputs()):
             return None
-        data_directory = directory / "test_data_set_0"
-        inputs = read_tensors(data_directory, "input", [node.name for node in session.get_inputs()])
-        expected = read_tensors(data_directory, "output", [node.name for node in session.get_outputs()])
-        passed = all(map(is_close, session.run(None, inputs), expected.values()))
-    except Exception:  # noqa: BLE001 (the errors of ONNX Runtime have no common class)
-        return None
-    name = f"{directory.parent.name}-{directory.name}"[:128]
-    return Case(name, directory / "model.onnx", inputs, expected) if passed else None
+    except Exception as error:  # noqa: BLE001 (the errors of ONNX Runtime have no common class)
+        # The pool provides a locale that this host may lack.
+        if "locale" not in str(error):
+            return None
+    directory, graph = model_file.parent, onnx.load(model_file).graph
+    initializer_names = {initializer.name for initializer in graph.initializer}
+    inputs = read_tensors(directory, "input", (value for value in graph.input if value.name not in initializer_names))
+    expected = read_tensors(directory, "output", graph.output)
+    passes_directly = False
+    # The Python API also fails on valid cases, such as those with BF16 tensors.
+    with contextlib.suppress(Exception):
+        passes_directly = session is not None and all(map(is_close, session.run(None, inputs), expected.values()))
+    return Case(f"{directory.parent.name}-{directory.name}"[:128], model_file, inputs, expected, passes_directly)
 
 
-def check_case(client: Any, case: Case) -> str:
-    """Returns why the case fails, or an empty string."""
-    deadline = time.monotonic() + LOAD_TIMEOUT_SECONDS
-    while not client.is_model_ready(case.name) and time.monotonic() < deadline:
-        time.sleep(0.1)
+def check_case(client: Any, case: Case, deadline: float) -> str:
+    """Returns why the case fails, or an empty string. Waits for the model's load until deadline."""
     inputs = []
     for name, array in case.inputs.items():
-        inputs.append(triton.InferInput(name, list(array.shape), np_to_triton_dtype(array.dtype)))
-        inputs[-1].set_data_from_numpy(array)
+        # tritonclient takes and returns BF16 tensors as arrays of float32.
+        datatype = "BF16" if array.dtype.name == "bfloat16" else np_to_triton_dtype(array.dtype)
+        inputs.append(triton.InferInput(name, list(array.shape), datatype))
+        inputs[-1].set_data_from_numpy(array.astype(np.float32) if datatype == "BF16" else array)
+    while not client.is_model_ready(case.name) and time.monotonic() < deadline:
+        time.sleep(0.1)
     try:
         result = client.infer(case.name, inputs)
     except InferenceServerException as error:
@@ -84,42 +105,40 @@ def check_case(client: Any, case: Case) -> str:
     return f"wrong outputs {wrong_names}" if wrong_names else ""
 
 
-def run_modelpool(directory: Path, *arguments: str) -> str:
-    return subprocess.check_output([MODELPOOL, *arguments, f"--dir={directory}"], text=True)
-
-
-def check_batch(directory: Path, client: Any, cases: tuple[Case, ...]) -> int:
-    """Replaces the pool with the cases' models, and returns the number of failures."""
-    pushed = run_modelpool(directory, "push", *(str(case.model_file) for case in cases))
-    digests = {line.split(maxsplit=1)[1]: line.split()[0] for line in pushed.splitlines()}
+def check_batch(cluster: Cluster, client: Any, cases: tuple[Case, ...]) -> list[Case]:
+    """Replaces the pool with the cases' models, and returns the cases that fail."""
+    digests = cluster.push_artifacts(*(case.model_file for case in cases))
     common = {"runtime": "onnx", "quota": {"rate": 100}, "reserve": {"replicas": 1}, "standby_replicas": 0}
-    models = [common | {"name": case.name, "approved_digests": [digests[str(case.model_file)]]} for case in cases]
-    (directory / "pool.json").write_text(json.dumps({"models": models}))
-    run_modelpool(directory, "apply", "--prune", "--reapprove", "-f", str(directory / "pool.json"))
-    errors = {case.name: error for case in cases if (error := check_case(client, case))}
-    for name, error in errors.items():
-        print(f"{name}: {error}", flush=True)
-    return len(errors)
+    cluster.replace_models(
+        [common | {"name": case.name, "approved_digests": [digests[case.model_file]]} for case in cases]
+    )
+    deadline = time.monotonic() + LOAD_TIMEOUT_SECONDS
+    errors = {case.name: error for case in cases if (error := check_case(client, case, deadline))}
+    for case in cases:
+        if case.name in errors:
+            print(
+                f"{case.name}{'' if case.passes_directly else ' (also outside the pool)'}: {errors[case.name]}",
+                flush=True,
+            )
+    return [case for case in cases if case.name in errors]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--match", default="*", help="glob for the names of the cases")
-    pattern = parser.parse_args().match
+    parser.add_argument("--installation", type=Path, help="an output of bin/build; by default, this checkout's")
+    arguments = parser.parse_args()
     onnxruntime.set_default_logger_severity(4)
-    directories = sorted((Path(onnx.__file__).parent / "backend/test/data").glob(f"*/{pattern}"))
-    cases = [case for case in map(load_case, directories) if case]
-    with tempfile.TemporaryDirectory(prefix="modelpool-onnx-") as name:
-        directory = Path(name)
-        size_options = ["--workers=2", "--gateways=1", "--controllers=1", "--worker-memory=16GiB"]
-        run_modelpool(directory, "up", "--empty", *size_options, f"--worker-max-models={BATCH_SIZE}")
-        try:
-            nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
-            client = triton.InferenceServerClient(next(node["grpc"] for node in nodes if node["role"] == "gateway"))
-            failure_count = sum(check_batch(directory, client, batch) for batch in itertools.batched(cases, BATCH_SIZE))
-        finally:
-            run_modelpool(directory, "down")
-    print(f"{len(cases) - failure_count} of the {len(cases)} cases that ONNX Runtime passes also pass in the pool")
+    model_files = sorted((Path(onnx.__file__).parent / "backend/test/data").glob(f"*/{arguments.match}/model.onnx"))
+    cases = [case for case in map(load_case, model_files) if case]
+    options = ["--workers=2", "--worker-memory=16GiB", f"--worker-max-models={BATCH_SIZE}"]
+    with start_cluster(arguments.installation, *options) as cluster:
+        client = triton.InferenceServerClient(cluster.list_nodes("gateway")[0]["grpc"])
+        failures = [
+            case for batch in itertools.batched(cases, BATCH_SIZE) for case in check_batch(cluster, client, batch)
+        ]
+    failure_count = sum(case.passes_directly for case in failures)
+    print(f"{len(cases) - len(failures)} of {len(cases)} cases pass in the pool; {failure_count} pass only outside it")
     return 1 if failure_count else 0
 
 
