@@ -1,4 +1,4 @@
-# Alert rules for modelpool. docs/runbook.md has a section for each.
+# Alert rules for modelpool. docs/runbook.md has a row for each.
 groups:
   - name: modelpool
     rules:
@@ -26,6 +26,17 @@ groups:
         labels: {severity: info}
         annotations:
           summary: 'Demand for {{ $labels.model }} exceeds its quota.'
+      - alert: ModelpoolInvalidRequests
+        # The second term counts requests that are rejected before routing, so it has no model.
+        expr: >-
+          sum by (model) (rate(modelpool_gateway_requests_total{outcome="invalid"}[5m]))
+          / sum by (model) (rate(modelpool_gateway_requests_total[5m])) > 0.01
+          or sum(rate(modelpool_gateway_invalid_requests_total[5m]))
+          / sum(rate(modelpool_gateway_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Over 1% of the requests for {{ or $labels.model "the pool" }} are invalid, and get no fallback.'
       - alert: ModelpoolReserveIncomplete
         expr: >-
           max by (model) (modelpool_controller_placement_reserve_missing_replicas) > 0

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The controller's own metrics. Thread-safe. */
 final class ControllerMetrics implements MeterBinder {
     private static final String PREFIX = "modelpool.controller.";
+    /** Their counters start at 0, or {@code rate()} would miss the first burst. */
+    private static final List<Integer> ADMIN_STATUSES = List.of(200, 400, 401, 403, 404, 405, 409, 412, 413, 500, 503);
 
     private final MemberSupervisor supervisor;
     private final Supplier<@Nullable LeaderTerm> term;
@@ -28,6 +31,7 @@ final class ControllerMetrics implements MeterBinder {
     ControllerMetrics(MemberSupervisor supervisor, Supplier<@Nullable LeaderTerm> term) {
         this.supervisor = supervisor;
         this.term = term;
+        ADMIN_STATUSES.forEach(status -> adminCallsByStatus.put(status, new LongAdder()));
     }
 
     void recordCommit(long nanos) {

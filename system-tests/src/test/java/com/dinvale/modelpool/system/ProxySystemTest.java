@@ -7,11 +7,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,7 +21,7 @@ class ProxySystemTest {
     private static final SyntheticArtifact ARTIFACT = new SyntheticArtifact(1, 0, "wait", "proxy", 64 << 10);
 
     private static TestCluster cluster;
-    private static Process proxy;
+    private static TestProxy proxy;
     private static String httpAddress;
     private static String grpcAddress;
     private static String expectedOutput;
@@ -42,23 +38,10 @@ class ProxySystemTest {
                 """.replace("DIGEST", digest));
         cluster.waitForReplicas("served", 1);
         cluster.waitForReplicas("limited", 1);
-        Path log = directory.resolve("proxy.log");
-        proxy = new ProcessBuilder(
-                        TestCluster.INSTALLATION.getExecutable().toString(),
-                        "proxy",
-                        "--http-port=0",
-                        "--grpc-port=0",
-                        "--gateway-addresses="
-                                + cluster.getNodes(NodeRole.GATEWAY).getFirst().grpc())
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        Matcher ports =
-                Pattern.compile("REST on port (\\d+) and gRPC on port (\\d+)").matcher("");
-        TestCluster.waitUntil(
-                "the proxy's ports", () -> ports.reset(readText(log)).find());
-        httpAddress = "127.0.0.1:" + ports.group(1);
-        grpcAddress = "127.0.0.1:" + ports.group(2);
+        String gatewayAddress = cluster.getNodes(NodeRole.GATEWAY).getFirst().grpc();
+        proxy = TestProxy.start(directory.resolve("proxy.log"), "--gateway-addresses=" + gatewayAddress);
+        httpAddress = proxy.httpAddress();
+        grpcAddress = proxy.grpcAddress();
         TestCluster.waitUntil(
                 "three gateways in both lanes",
                 () -> runClient("curl", "--silent", httpAddress + "/metrics")
@@ -69,19 +52,10 @@ class ProxySystemTest {
         cluster.getProcesses().pauseNode("gateway-0");
     }
 
-    private static String readText(Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     @AfterAll
-    static void stopProxy() throws InterruptedException {
+    static void stopProxy() {
         try (TestCluster _ = cluster) {
-            proxy.destroy();
-            assertThat(proxy.waitFor()).isZero();
+            proxy.close();
         }
     }
 

@@ -39,34 +39,50 @@ final class WorkerMetrics implements MeterBinder {
 
     @Override
     public void bindTo(MeterRegistry registry) {
-        addGauge(registry, "slots", spec::getSlotCount);
-        addGauge(registry, "busy.slots", core.getSlots()::countBusySlots);
-        addGauge(registry, "unreserved.slots", core.getSlots()::getUnreservedSlots);
-        addGauge(registry, "queued.attempts", core.getSlots()::getQueueLength);
-        addGauge(registry, "memory.limit.bytes", spec::getMemoryBytes);
-        addGauge(registry, "memory.reserved.bytes", core::getReservedBytes);
-        addGauge(registry, "policy.revision", () -> core.getPolicy().getRevision());
-        addGauge(registry, "gateway.links", core.getEndpoint()::getSessionCount);
-        addCounter(registry, "preemptions", core.getSlots()::getPreemptionCount);
-        addCounter(registry, "service.seconds", () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
-        addCounter(registry, "queue.seconds", () -> core.getEndpoint().getTotalQueueNanos() / 1e9);
+        addGauge(registry, "slots", "Execution slots", spec::getSlotCount);
+        addGauge(registry, "busy.slots", "Slots that run a request", core.getSlots()::countBusySlots);
+        addGauge(registry, "unreserved.slots", "Slots that no reserve claims", core.getSlots()::getUnreservedSlots);
+        addGauge(registry, "queued.attempts", "Requests that wait for a slot", core.getSlots()::getQueueLength);
+        addGauge(registry, "memory.limit.bytes", "Memory for replicas", spec::getMemoryBytes);
+        addGauge(registry, "memory.reserved.bytes", "Memory of the live replicas", core::getReservedBytes);
+        addGauge(
+                registry,
+                "policy.revision",
+                "The applied policy revision",
+                () -> core.getPolicy().getRevision());
+        addGauge(registry, "gateway.links", "Open links from gateways", core.getEndpoint()::getSessionCount);
+        addCounter(
+                registry,
+                "preemptions",
+                "Times that a running request lost its slot",
+                core.getSlots()::getPreemptionCount);
+        addCounter(
+                registry,
+                "service.seconds",
+                "Time that requests ran",
+                () -> core.getEndpoint().getTotalServiceNanos() / 1e9);
+        addCounter(
+                registry,
+                "queue.seconds",
+                "Time that requests waited",
+                () -> core.getEndpoint().getTotalQueueNanos() / 1e9);
         for (ReplicaState state : listConstants(ReplicaState.values())) {
             DoubleSupplier count = () -> core.listReplicas().stream()
                     .filter(replica -> replica.getState() == state)
                     .count();
-            addGauge(registry, "replicas", count, "state", formatLabel(state));
+            addGauge(registry, "replicas", "Replicas, by state", count, "state", formatLabel(state));
         }
         for (Completed.Status status : listConstants(Completed.Status.values())) {
             DoubleSupplier count = () -> core.getEndpoint().getCompletionCount(status);
-            addCounter(registry, "completed.attempts", count, "status", formatLabel(status));
+            addCounter(registry, "completed.attempts", "Executions, by status", count, "status", formatLabel(status));
         }
         for (Refused.Cause cause : listConstants(Refused.Cause.values())) {
             DoubleSupplier count = () -> core.getEndpoint().getRefusalCount(cause);
-            addCounter(registry, "refused.attempts", count, "cause", formatLabel(cause));
+            addCounter(registry, "refused.attempts", "Refused requests, by cause", count, "cause", formatLabel(cause));
         }
         for (ReplicaFailure.Kind kind : listConstants(ReplicaFailure.Kind.values())) {
             DoubleSupplier count = () -> failureCounts.getOrDefault(kind, 0L);
-            addCounter(registry, "replica.failures", count, "kind", formatLabel(kind));
+            addCounter(registry, "replica.failures", "Failed replicas, by kind", count, "kind", formatLabel(kind));
         }
     }
 
@@ -79,14 +95,18 @@ final class WorkerMetrics implements MeterBinder {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    private void addGauge(MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
+    private void addGauge(
+            MeterRegistry registry, String name, String description, DoubleSupplier value, String... tags) {
         Gauge.builder(PREFIX + name, this, metrics -> loop.callAndWait(value::getAsDouble))
+                .description(description)
                 .tags(tags)
                 .register(registry);
     }
 
-    private void addCounter(MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
+    private void addCounter(
+            MeterRegistry registry, String name, String description, DoubleSupplier value, String... tags) {
         FunctionCounter.builder(PREFIX + name, this, metrics -> loop.callAndWait(value::getAsDouble))
+                .description(description)
                 .tags(tags)
                 .register(registry);
     }

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -60,6 +61,12 @@ public final class StoreRoutes {
 
     private void bindMeters(MeterRegistry registry) {
         String name = "modelpool.store.sent.bytes";
+        try {
+            // A counter starts at 0 before its first read, or rate() would miss that burst.
+            directory.listArtifacts().forEach(artifact -> getSentCounter(artifact.digest()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         sentBytes.forEach((digest, count) -> {
             if (registry.find(name).tag("digest", digest).meter() == null) {
                 FunctionCounter.builder(name, count, LongAdder::sum)

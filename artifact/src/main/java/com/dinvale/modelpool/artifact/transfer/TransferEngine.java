@@ -171,6 +171,7 @@ public final class TransferEngine {
     public void bindMeters(MeterRegistry registry) {
         metrics.bindTo(registry);
         Gauge.builder("modelpool.worker.artifact.cache.bytes", cache, value -> (double) value.getUsedBytes())
+                .description("Bytes in the disk cache")
                 .register(registry);
     }
 
