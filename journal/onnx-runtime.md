@@ -38,3 +38,27 @@ eight non-public members, and a hand-written protobuf reader told a scalar from 
 - `StringNormalizer` fails without the locale `en_US.UTF-8`. An alias of `C.UTF-8` through `LOCPATH` provides it, but
   `LOCPATH` hides the locale archive, so it is set only after a load has failed for that reason.
 - The first model without inputs came back empty in tritonclient: a gRPC reply was raw only if an input was.
+
+## Conformance
+
+`benchmarks/onnx/conformance.py` sends the backend test cases of onnx 1.21 through tritonclient. It leaves out what ONNX
+Runtime does not implement and what the protocol cannot carry. **1,488 of the other 1,520 pass.** The pool runs ONNX Runtime
+1.32, and the reference was 1.24 in Python.
+
+| Cases that fail | Cause |
+|---|---|
+| 7 `Attention` cases, only in the pool | The specification moved `softcap` before the mask and swapped two values of `qk_matmul_output_mode` (onnx pull requests 7867 and 7913). With the regenerated data of onnx 1.22, all 7 pass in the pool |
+| 21 that the reference fails too, such as `DFT`, `QLinearMatMul` and training `Dropout` | The pool returns the reference's outputs |
+| 2 more `Attention` cases that the reference fails too | The pool's `qk_matmul_output` differs from the reference's; presumably the same correction |
+| 2 whose inputs both reject | Limits of ONNX Runtime |
+
+My first filter kept only the cases that the Python API passes, and reported 1,466 of 1,473. It hid 22 that pass in the
+pool, among them those that most needed the check: Python cannot pass BF16 tensors, and had no locale for
+`StringNormalizer`, and the filter skipped optional inputs. The script now sends those too. The earlier count of 1,508 came
+from another script, so the totals are not comparable.
+
+Default exports gave the labels and probabilities of `predict` and `predict_proba`, over gRPC and REST: scikit-learn's
+`LogisticRegression`, `RandomForestClassifier` with text labels and a `TfidfVectorizer` pipeline, and LightGBM with two and
+three classes. MiniLM with external weights in a ZIP archive matched too, but at first only under the name `model.onnx`.
+An archive's only `.onnx` file may now have any name, and a model that was pushed without its weights gets that advice
+beside ONNX Runtime's message about a path in `/proc`.
