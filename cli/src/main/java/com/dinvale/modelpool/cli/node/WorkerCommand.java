@@ -95,7 +95,7 @@ public final class WorkerCommand extends NodeCommand {
      * early, instead of all late. Precedes the parsing of the arguments, which is a fifth of a start.
      */
     public static void waitForStartPermit() {
-        StartPermits.createForMachine("worker")
+        StartPermits.createForMachine()
                 .acquirePermit(STARTED)
                 .completeOnTimeout(null, PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits how many processes the workers of one machine start at a time. A low priority is no substitute: starved
+ * Limits how many workers of one machine start at a time. A low priority is no substitute: starved
  * starts delay every other start and exit on the machine (journal/start-permits.md).
  *
  * <p>A permit is a lock on one byte of a shared file, so the kernel frees those of a worker that dies. Permits are only
@@ -44,13 +44,13 @@ public final class StartPermits {
         this.permitCount = permitCount;
     }
 
-    /** Returns the permits of this user's workers, one for each CPU. {@code kind} names what is started. */
-    public static StartPermits createForMachine(String kind) {
+    /** Returns the permits of this user's workers, one for each CPU. */
+    public static StartPermits createForMachine() {
         return new StartPermits(
                 Path.of(
                         System.getProperty("java.io.tmpdir"),
                         "modelpool-" + System.getProperty("user.name"),
-                        kind + "-starts.lock"),
+                        "worker-starts.lock"),
                 Runtime.getRuntime().availableProcessors());
     }
 

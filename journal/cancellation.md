@@ -1,0 +1,30 @@
+# Stopping a running request
+
+## Problem
+
+Nothing interrupted a run. A request that never ended was hedged to other replicas, and the watchdog killed each as hung: 4 of 4, or 6 of 10.
+
+## Design
+
+A cancellation or the stop time ends the request at once for its gateway. The slot is free when the model process has answered.
+The synthetic model checks a flag, ONNX Runtime has one that it checks between operators, and a program sees its connection half closed.
+
+One operator can run for minutes, and a program may ignore its connection.
+
+| Option after 50 ms | Why not, or why |
+|---|---|
+| Kill the process | Every retry kills another replica. Not built |
+| Wait | Every retry holds another reserved slot. Not built |
+| Give the thread the lowest priority, and start another for the slot (**chosen**) | The replica keeps serving. The thread exits afterwards, because its priority cannot be raised again |
+
+- While such a request has outlived the deadline, the same input bytes fail at once on that replica. That needs no hash: the worker keeps
+  the input, and compares only while one is detached.
+- More than eight, or one that lives for 5 to 10 minutes, kill the process. The time is random, so that one input does not replace all replicas at once.
+  Nine different unstoppable inputs on one replica therefore still kill it.
+- A program cannot be demoted in part. It is stopped instead whenever none of its requests holds a slot.
+- The timeout for a request, and the CPU samples that kept it from killing a starved process, are gone.
+
+## Result
+
+An ONNX loop that never ends, sent once, once more, and three times in 0.4 s to a critical model with ten replicas at 150 requests/s: no replica
+was killed, and no other request missed (p99 13 to 14 ms for 10 ms of compute; one run on a busy machine).
