@@ -71,7 +71,7 @@ public final class ModelPoolClient implements AutoCloseable {
                 builder.discovery,
                 builder.retryOverloads,
                 /* enforceModelDeadlines= */ false);
-        router = new GatewayRouter(settings, loopGroup.next(), loopGroup.next());
+        router = new GatewayRouter(settings, loopGroup.next(), loopGroup.next(), List.of());
         WireFormat.decodeSamples();
         router.awaitFirstConnection();
         if (!warmedUp && builder.warmupLimit.isPositive()) {

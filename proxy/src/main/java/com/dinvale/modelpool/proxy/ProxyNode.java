@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +56,11 @@ public final class ProxyNode implements RunningNode {
 
     /** Returns once the proxy listens on both ports, which it opens only after its warm-up. */
     public static ProxyNode start(ProxySettings settings) {
-        List<NodeLoop> loops =
-                List.of(new NodeLoop("proxy-accept"), new NodeLoop("proxy-critical"), new NodeLoop("proxy-shared"));
+        List<NodeLoop> loops = Stream.concat(
+                        Stream.of("proxy-accept", "proxy-critical", "proxy-shared"),
+                        Collections.nCopies(settings.bulkThreadCount(), "proxy-bulk").stream())
+                .map(NodeLoop::new)
+                .toList();
         try {
             return new ProxyNode(settings, loops);
         } catch (RuntimeException e) {
@@ -84,7 +89,8 @@ public final class ProxyNode implements RunningNode {
                         /* retryOverloads= */ false,
                         /* enforceModelDeadlines= */ true),
                 loops.get(1).getEventLoop(),
-                loops.get(2).getEventLoop());
+                loops.get(2).getEventLoop(),
+                loops.stream().skip(3).map(NodeLoop::getEventLoop).toList());
         context = new ProxyContext(
                 router,
                 budget,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowAnonymous whether, off loopback, a request without a key is relayed
  * @param authorityFile selects TLS to the gateways
  * @param discovery whether gateways beyond {@code gatewayAddresses} are found and used
+ * @param bulkThreadCount threads that send the large requests of models that are not critical
  */
 public record ProxySettings(
         Address httpAddress,
@@ -23,6 +24,7 @@ public record ProxySettings(
         List<Address> gatewayAddresses,
         @Nullable Path authorityFile,
         boolean discovery,
+        int bulkThreadCount,
         long bufferLimitBytes,
         Duration drainTimeout,
         Duration warmupLimit) {}

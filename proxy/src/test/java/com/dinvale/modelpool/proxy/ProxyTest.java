@@ -38,6 +38,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ProxyTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int BULK_THREAD_COUNT = 2;
+    /** Each lane has two to a gateway. */
+    private static final int CONNECTION_COUNT = 2 * (2 + BULK_THREAD_COUNT);
+
     private static final int BUFFER_BYTES = 32 << 20;
 
     @AutoClose
@@ -66,6 +70,7 @@ class ProxyTest {
                 Stream.of(gateways).map(gateway -> gateway.address).toList(),
                 null,
                 true,
+                BULK_THREAD_COUNT,
                 BUFFER_BYTES,
                 Duration.ZERO,
                 Duration.ZERO));
@@ -358,6 +363,14 @@ class ProxyTest {
     }
 
     @Test
+    void spreadsLargeRequestsOverTheBulkThreads() {
+        startProxy(first);
+        IntStream.range(0, 10).forEach(index -> infer("bulk", "x".repeat(100_000)));
+        assertThat(first.arrivals.stream().map(FakeGateway.Arrival::connection).distinct())
+                .hasSizeGreaterThanOrEqualTo(BULK_THREAD_COUNT);
+    }
+
+    @Test
     void losesNoCallWhenTheOnlyGatewayRenewsItsConnections() {
         startProxy(first);
         for (int round = 0; round < 5; round++) {
@@ -365,7 +378,7 @@ class ProxyTest {
             first.sendGoAway();
             waitUntil(() -> {
                 assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
-                return previous.stream().noneMatch(Channel::isOpen) && first.connections.size() == 4;
+                return previous.stream().noneMatch(Channel::isOpen) && first.connections.size() == CONNECTION_COUNT;
             });
             waitUntil(() -> readMetric("gateways_ready") == 2);
         }
@@ -390,7 +403,7 @@ class ProxyTest {
         waitUntil(() -> infer("bulk", "{}").statusCode() == 200 && !second.arrivals.isEmpty());
 
         first.directory = first.directory.toBuilder().setReady(false).build();
-        waitUntil(() -> readMetric("gateways_ready") == 2 && second.connections.size() == 4);
+        waitUntil(() -> readMetric("gateways_ready") == 2 && second.connections.size() == CONNECTION_COUNT);
         waitUntil(() -> {
             first.arrivals.clear();
             IntStream.range(0, 20).forEach(index -> infer("bulk", "{}"));
@@ -407,7 +420,7 @@ class ProxyTest {
         first.directory = createDirectory("pool", "first", Map.of("first", first, "second", second));
         second.directory = createDirectory("another", "second", Map.of());
         startProxy(first);
-        waitUntil(() -> second.connections.size() == 4);
+        waitUntil(() -> second.connections.size() == CONNECTION_COUNT);
         IntStream.range(0, 200).forEach(index -> infer("bulk", "{}"));
         assertThat(second.arrivals).isEmpty();
     }

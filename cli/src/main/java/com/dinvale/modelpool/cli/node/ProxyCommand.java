@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 /** {@code modelpool proxy}. */
 @Command(name = "proxy", description = "Run a proxy beside the clients, which hides dead, paused and slow gateways.")
 public final class ProxyCommand implements Callable<Integer> {
+    private static final int MAX_BULK_THREADS = 64;
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     /** Leaves room for the sockets' buffers in the JVM's limit on direct memory (conf/proxy.options). */
     private static final long MAX_BUFFER_BYTES = 8L << 30;
@@ -74,6 +75,13 @@ public final class ProxyCommand implements Callable<Integer> {
     boolean allowAnonymous;
 
     @Option(
+            names = "--bulk-threads",
+            paramLabel = "COUNT",
+            description = "Threads that encrypt and send large requests of models that are not critical, 0 to 64"
+                    + " (default: half of the CPUs, at most 2).")
+    int bulkThreadCount = Math.min(2, Runtime.getRuntime().availableProcessors() / 2);
+
+    @Option(
             names = "--buffer-limit",
             paramLabel = "SIZE",
             converter = Converters.Size.class,
@@ -100,6 +108,10 @@ public final class ProxyCommand implements Callable<Integer> {
         if (bufferLimitBytes < MIN_BUFFER_BYTES || bufferLimitBytes > MAX_BUFFER_BYTES) {
             throw new InvalidInputException("--buffer-limit " + bufferLimitBytes + " is not between 1MiB and 8GiB");
         }
+        if (bulkThreadCount < 0 || bulkThreadCount > MAX_BULK_THREADS) {
+            throw new InvalidInputException(
+                    "--bulk-threads " + bulkThreadCount + " is not between 0 and " + MAX_BULK_THREADS);
+        }
         ClusterManifest local = directory == null ? null : ClusterManifest.readFrom(directory);
         List<Address> addresses = gateways != null ? gateways : local != null ? local.getGatewayAddresses() : List.of();
         if (addresses.isEmpty()) {
@@ -117,6 +129,7 @@ public final class ProxyCommand implements Callable<Integer> {
                 addresses,
                 authorityFile != null || local == null ? authorityFile : local.findAuthorityFile(),
                 discovery,
+                bulkThreadCount,
                 bufferLimitBytes,
                 drainTimeout,
                 warmupLimit);

@@ -3,11 +3,14 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +25,29 @@ public final class GatewayRouter {
     private final RouterCounters counters = new RouterCounters();
     private final Lane criticalLane;
     private final Lane sharedLane;
+    private final List<Lane> bulkLanes;
+    private final List<Lane> lanes;
+    private final AtomicInteger nextBulkIndex = new AtomicInteger();
 
-    /** Starts to connect. The loops stay the caller's. */
-    public GatewayRouter(RouterSettings settings, EventLoop criticalLoop, EventLoop sharedLoop) {
-        criticalLane = new Lane(criticalLoop, settings, profiles, counters);
-        sharedLane = new Lane(sharedLoop, settings, profiles, counters);
-        criticalLoop.execute(criticalLane::start);
-        sharedLoop.execute(sharedLane::start);
+    /**
+     * Starts to connect. The loops stay the caller's.
+     *
+     * @param bulkLoops take the large requests of the other models in turn; if empty, {@code sharedLoop} does
+     */
+    public GatewayRouter(
+            RouterSettings settings, EventLoop criticalLoop, EventLoop sharedLoop, List<EventLoop> bulkLoops) {
+        lanes = Stream.concat(Stream.of(criticalLoop, sharedLoop), bulkLoops.stream())
+                .map(loop -> new Lane(loop, settings, profiles, counters))
+                .toList();
+        criticalLane = lanes.get(0);
+        sharedLane = lanes.get(1);
+        bulkLanes = bulkLoops.isEmpty() ? List.of(sharedLane) : lanes.subList(2, lanes.size());
+        lanes.forEach(lane -> lane.getLoop().execute(lane::start));
     }
 
     /** Blocks until a gateway has answered, all have failed, or 5 s have passed. */
     public void awaitFirstConnection() {
-        CompletableFuture.allOf(criticalLane.getFirstConnection(), sharedLane.getFirstConnection())
+        CompletableFuture.allOf(lanes.stream().map(Lane::getFirstConnection).toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, FIRST_CONNECTION_SECONDS, TimeUnit.SECONDS)
                 .join();
     }
@@ -79,7 +93,11 @@ public final class GatewayRouter {
      * @throws RejectedExecutionException if the loops have stopped
      */
     public Runnable startCall(GatewayRequest request, ReplyListener listener) {
-        PendingCall pending = new PendingCall(getLane(isCritical(request.modelName())), request, listener);
+        boolean critical = isCritical(request.modelName());
+        Lane lane = critical || request.body().readableBytes() <= BufferBudget.MAX_SMALL_BYTES
+                ? getLane(critical)
+                : bulkLanes.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkLanes.size()));
+        PendingCall pending = new PendingCall(lane, request, listener);
         if (pending.lane.getLoop().inEventLoop()) {
             pending.start();
         } else {
@@ -90,8 +108,7 @@ public final class GatewayRouter {
 
     /** Ends the calls in progress without a result, and closes the connections. */
     public void close() {
-        criticalLane.getLoop().execute(criticalLane::close);
-        sharedLane.getLoop().execute(sharedLane::close);
+        lanes.forEach(lane -> lane.getLoop().execute(lane::close));
     }
 
     private static final class PendingCall implements Runnable {
