@@ -1,5 +1,7 @@
 # Failover in the Java client
 
+This is the design of 0.2.1; [gateway-selection.md](gateway-selection.md) continues it.
+
 A killed gateway closes its connections, so its calls move at once. A paused one closes nothing. With 180 ms of deadline
 and 30 ms of compute, the client has about 100 ms to notice.
 

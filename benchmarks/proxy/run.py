@@ -129,6 +129,7 @@ def measure_overload(pool: Pool) -> None:
     proxy, haproxy = pool.start_proxy(), pool.start_haproxy(client_tls=True)
     receipts = Load("rest-binary", "receipts", 100_000, in_flight=16, rate=200)
     flood = Load("grpc", "invoices", 4 << 20, in_flight=16, grpc_connections=4)
+    run_load(create_server(proxy), Load("grpc", "invoices", 1 << 20, in_flight=4), RUN_SECONDS, CPUS)
     warm_up(pool, proxy, [Load("rest-binary", "instant", 100_000, in_flight=8), flood])
     with ThreadPoolExecutor() as executor:
         for name, endpoint in [("haproxy", haproxy), ("proxy", proxy)] * REPEAT_COUNT:
