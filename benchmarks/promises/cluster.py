@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -45,6 +46,12 @@ class Cluster:
         self.nodes: dict[str, dict[str, Any]] = {node["id"]: node for node in manifest["nodes"]}
         self.token = Path(manifest["admin_token_file"]).read_text().strip()
         self.leader = "controller-0"
+        self.tls_directory = directory / "tls"
+        self.tls_context: ssl.SSLContext | None = None
+        if self.tls_directory.exists():
+            self.tls_context = ssl.create_default_context(cafile=self.tls_directory / "ca.crt")
+            # /metrics needs a certificate of any role.
+            self.tls_context.load_cert_chain(directory / "tls/worker/tls.crt", directory / "tls/worker/tls.key")
 
     def run_modelpool(self, *arguments: str | Path) -> str:
         return run_command(self.installation / "bin/modelpool", *arguments, "--dir", self.directory)
@@ -62,7 +69,13 @@ class Cluster:
         headers = {"Authorization": f"Bearer {self.token}"} if path.startswith("/v1/") else {}
         if revision is not None:
             headers["If-Match"] = str(revision)
-        with contextlib.closing(http.client.HTTPConnection(self.nodes[node]["http"], timeout=timeout)) as connection:
+        address = self.nodes[node]["http"]
+        connection = (
+            http.client.HTTPSConnection(address, timeout=timeout, context=self.tls_context)
+            if self.tls_context
+            else http.client.HTTPConnection(address, timeout=timeout)
+        )
+        with contextlib.closing(connection):
             try:
                 connection.request("GET" if body is None else "PUT", path, body, headers)
                 response = connection.getresponse()
@@ -223,13 +236,13 @@ class Cluster:
 
 @contextlib.contextmanager
 def start_cluster(
-    directory: Path, installation: Path, worker_count: int, gateway_count: int, *options: str
+    directory: Path, installation: Path, worker_count: int, gateway_count: int, *options: str, slot_count: int = 4
 ) -> Iterator[Cluster]:
     """Starts an empty cluster in the new directory. Afterwards, stops it and saves its history there."""
     directory.mkdir(parents=True)
     launcher = installation / "bin/modelpool"
     history = History((installation / "COMMIT").read_text().strip())
-    sizes = f"--workers {worker_count} --worker-slots 4 --gateways {gateway_count}".split()
+    sizes = f"--workers {worker_count} --worker-slots {slot_count} --gateways {gateway_count}".split()
     try:
         run_command(launcher, "up", "--dir", directory, "--empty", "--namespaces", *sizes, *options)
         yield Cluster(directory, installation, history)

@@ -112,10 +112,10 @@ def check_old_backup(cluster: Cluster) -> None:
 
 
 def check_results(history: History) -> Verdict:
-    """Gateways that are not being replaced answer 99% of the critical model's requests."""
+    """Every request of the critical model has a result, unless its own gateway is being replaced."""
     requests = select_requests(history, "upgrade", "critical")
-    reasons = count_reasons(requests)
-    return str(reasons), [] if reasons.get("RESULT", 0) > 0.99 * len(requests) else ["fewer than 99% have a result"]
+    violations = [f"no result: {request}" for request in requests if request.status != 200]
+    return str(count_reasons(requests)), violations if requests else ["no requests"]
 
 
 def main() -> int:
