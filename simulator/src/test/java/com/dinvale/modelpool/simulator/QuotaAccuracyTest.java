@@ -29,6 +29,6 @@ class QuotaAccuracyTest {
                 .orElseThrow();
 
         assertThat(experiment.runExperiment(1, 30 * World.MILLISECOND).getExcessRefusalPoints())
-                .isLessThan(3.9);
+                .isLessThan(3.5);
     }
 }

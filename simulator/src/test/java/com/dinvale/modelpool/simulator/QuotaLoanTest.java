@@ -172,7 +172,7 @@ class QuotaLoanTest {
             world.time.advanceBy((long) (world.random.nextExponential() / rate * SECOND));
         }
 
-        assertThat(100.0 * (refusedCount - centralRefusedCount) / offeredCount).isLessThan(1);
+        assertThat(100.0 * (refusedCount - centralRefusedCount) / offeredCount).isLessThan(0.2);
     }
 
     @ParameterizedTest

@@ -207,6 +207,21 @@ class ProcessRuntimeTest {
     }
 
     @Test
+    void programThatIgnoresMoreThanEightCancellationsIsKilled() throws IOException {
+        loadProgram("");
+
+        for (int index = 0; worker.failures.isEmpty(); index++) {
+            assertThat(index).isLessThan(100);
+            Tensor input = Tensor.createBytes("BYTES", ("sleep " + (2000 + index)).getBytes(UTF_8));
+            worker.sendRequest("model", Duration.ofMillis(200), input).join();
+        }
+
+        ReplicaFailure failure = worker.waitForFailure();
+        assertThat(failure.getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);
+        assertThat(failure.getMessage()).contains("cancelled requests");
+    }
+
+    @Test
     void treeThatTogetherExceedsTheMemoryIsKilled() throws IOException {
         loadProgram("");
         String command = "python3 -c 'import time; data = b\"x\" * (50 << 20); time.sleep(100)' &";

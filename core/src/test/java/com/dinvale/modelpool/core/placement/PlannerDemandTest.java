@@ -136,7 +136,7 @@ class PlannerDemandTest {
         pool.advanceSeconds(0.4);
         assertThat(pool.startingCount).isLessThanOrEqualTo(8);
         assertThat(pool.loadCount).isBetween(10, 50);
-        pool.advanceSeconds(2);
+        pool.advanceSeconds(1.25);
         assertThat(pool.loadCount).isEqualTo(100);
     }
 
