@@ -81,12 +81,28 @@ hash every payload, and are the suspected limit.
 |---|---|---|
 | `month-end-production --scale 0.25`, REST: receipt p99, worst second (quiet, 88af8d8) | Not run | 39.1 ms, 65 ms; none missed; invoice windows met |
 | The same over gRPC | Not run | 43.2 ms, 94 ms (goal: 80); none missed; invoice windows met |
-| 0.1 to 2 MB receipts beside a surge of 0.5 to 8 MB invoices, TLS (busy, f056839) | 33% missed | None of 1,751; p99 51 ms, 43 ms before the surge |
+| 0.1 to 2 MB receipts beside a surge of 0.5 to 8 MB invoices, TLS (busy) | 33% missed | None of 1,751 in either of two runs; p99 51 and 47 ms, 43 and 52 ms before the surge |
 | Refusal of 4 MB at three times the quota, p99, gRPC; REST (first version, quiet) | 453 ms (busy) | 34; 40 ms, and 83% of the quota admitted |
 | The same with more permits, large requests in the warm-up, and 30 s of it in place of 20 (busy) | | 13; 6.5 ms, and the whole quota |
 
 The three changes of the last row were not measured apart. The gateway's peak was 798 MiB resident under floods of 30 KB to
 30 MB requests for four models at once.
+
+### Small requests
+
+2 KiB in plaintext with the gateway pinned to one CPU, busy, both releases at the same time. CPU µs per request, three runs:
+
+| | 0.2.1 | Now |
+|---|---|---|
+| gRPC results, saturated | 67, 55, 49 | 49, 47, 48 |
+| REST results, saturated | 62, 64, 46 | 63, 59, 53 |
+| gRPC results at 2,500/s | 67, 67, 70 | 83, 70, 78 |
+| gRPC refusals | 5.6, 8.5, 4.0 | 6.1, 4.9, 6.4 |
+| REST refusals | 23, 24, 30 | 32, 35, 28 |
+
+A second series of this release was up to twice as slow, so only the last row is likely to be more than noise. A flood of
+refusals now moves to a bulk loop, and each crosses to the routing loop and back. That keeps the routing loop idle, and costs
+about a quarter more on a single CPU. Passing one iteration's calls over together made no difference that exceeded the noise.
 
 ## Traps
 
@@ -101,4 +117,6 @@ The three changes of the last row were not measured apart. The gateway's peak wa
   answer to them cancels the call.
 - A connection age of 30 s rebalances well, but Python's h2 drops its open streams at any GOAWAY, so such clients would
   have lost requests in a healthy pool. Connections are now retired when another gateway starts, and otherwise after 30 minutes.
+- An early refusal ends with RST_STREAM, and Netty closes a connection after 200 of those in 30 s if its builder takes it for
+  a server, as it does when given its own `Http2Connection`. The new Java client lost calls that way; that of 0.2.1 does not.
 - Closing a listener resets the connections in its backlog. `IP_MINTTL` makes the kernel drop new SYNs for 2 ms first.

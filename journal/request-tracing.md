@@ -13,3 +13,13 @@ model times, so each reply now carries them.
 | 1% of calls without a `traceparent` are sampled | The SDK's default is all of them: 10,000 spans a second at month-end. |
 | The JDK's HTTP client sends the spans | The default sender brings OkHttp and Kotlin's library. OTLP over gRPC is therefore not tested. |
 | The access log has a rate limit per model | With one limit, invoice refusals would hide the late receipt that the log is for. |
+
+End to end, the cost was below the noise of a busy machine (25%), so the listeners were timed in a loop of 2 million calls:
+the calling thread's CPU time, three runs, 1% sampled, with spans sent to a local mock. The exporter's thread is not counted.
+
+| ns per call | Result | Refusal |
+|---|---|---|
+| Access log | 11, 54, 39 | 58, 81, 95 |
+| Spans | 128, 221, 149 | 210, 195, 225 |
+
+Together that is under 1% of a result's 48 µs. In a flood of gRPC refusals at 6 µs each, spans take 3 to 4%, above the goal of 2%.
