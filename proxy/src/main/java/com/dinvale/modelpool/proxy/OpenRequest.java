@@ -64,13 +64,10 @@ abstract class OpenRequest {
     }
 
     final void checkTimeout(long nowNanos) {
-        if (nowNanos - transferStartNanos < TRANSFER_TIMEOUT.toNanos()) {
-            return;
-        }
-        if (call == null) {
+        if (call != null) {
+            call.checkUpload(nowNanos, TRANSFER_TIMEOUT.toNanos());
+        } else if (nowNanos - transferStartNanos > TRANSFER_TIMEOUT.toNanos()) {
             abort();
-        } else if (call.isReceiving()) {
-            call.refuse(Reason.NO_CAPACITY, "the body did not arrive within " + TRANSFER_TIMEOUT.toSeconds() + " s");
         }
     }
 

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class ProxyNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(ProxyNode.class);
     private static final int MAX_CONNECTIONS_PER_PORT = 8192;
-    private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
+    private static final Duration SWEEP_PERIOD = Duration.ofMillis(250);
     /** Requests that were sent before the caller saw the drain arrive within this time. */
     private static final Duration DRAIN_GRACE = Duration.ofMillis(500);
 

@@ -174,8 +174,12 @@ final class RelayedCall implements ReplyListener {
         cancelAction = router.startCall(request, this);
     }
 
-    boolean isReceiving() {
-        return body != null;
+    /** Refuses the call if its body is still incomplete after the model's deadline or {@code maxNanos}. */
+    void checkUpload(long nowNanos, long maxNanos) {
+        long timeoutNanos = Math.min(maxNanos, router.getDeadlineNanos(head.modelName));
+        if (body != null && nowNanos - arrivalNanos > timeoutNanos) {
+            refuse(Reason.NO_CAPACITY, "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms");
+        }
     }
 
     /** Ends a call that has not been relayed. */

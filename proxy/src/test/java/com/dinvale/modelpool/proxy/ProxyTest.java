@@ -324,6 +324,21 @@ class ProxyTest {
     }
 
     @Test
+    void refusesABodyThatIsIncompleteAtTheDeadline() throws IOException {
+        first.deadlineMillis = 300;
+        startProxy(first);
+        infer("bulk", "{}");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis() / 2);
+            socket.getOutputStream()
+                    .write("POST /v2/models/bulk/infer HTTP/1.1\r\nContent-Length: 9\r\n\r\n{".getBytes(ISO_8859_1));
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(ISO_8859_1)
+                    .isEqualTo("HTTP/1.1 429");
+        }
+    }
+
+    @Test
     void withoutAGatewayIsUnreadyAndRefusesAtOnce() {
         startProxy(first);
         assertThat(sendRequest(createRequest("/v2/health/ready")).join().statusCode())

@@ -57,6 +57,12 @@ public final class GatewayRouter {
         return profiles.getOrDefault(modelName, ModelProfile.UNKNOWN).critical();
     }
 
+    /** Returns {@link GatewayRequest#NO_TIMEOUT} until a gateway has described the model. */
+    public long getDeadlineNanos(String modelName) {
+        ModelProfile profile = profiles.get(modelName);
+        return profile == null ? GatewayRequest.NO_TIMEOUT : profile.deadlineNanos();
+    }
+
     private Lane getLane(boolean critical) {
         return critical ? criticalLane : sharedLane;
     }
