@@ -68,7 +68,7 @@ def list_holders(cluster: Cluster, model_name: str) -> list[str]:
     """Returns the ids of the workers with a ready replica, those with more exclusive slots first."""
     workers = json.loads(cluster.run_command("status", "--json"))["workers"]
     holders = [
-        (-replica.get("exclusive_slots", 0), worker["id"])
+        (-replica["exclusive_slots"], worker["id"])
         for worker in workers
         for replica in worker["replicas"]
         if replica["model"] == model_name and replica["state"] == "ready"

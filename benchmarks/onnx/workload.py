@@ -23,7 +23,7 @@ Tensors = dict[str, NDArray[Any]]
 
 
 def create_receipt_line(random: np.random.Generator) -> Tensors:
-    """Returns an image of one to four words and a price, about 150 to 600 pixels wide."""
+    """Returns an image of one to four words and a price, about 130 to 500 pixels wide."""
     text = " ".join([*random.choice(WORDS, min(4, random.geometric(0.5))), f"{random.lognormal(3, 1.5):.2f}"])
     font = ImageFont.load_default(32)
     image = Image.new("RGB", (int(font.getlength(text)) + 16, IMAGE_HEIGHT), "white")
