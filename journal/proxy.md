@@ -31,6 +31,18 @@ The 148 ms came two seconds after the worker faults, before any gateway fault. T
 proxy: it ended 4,500 to 7,100 calls itself in each run, because of the limit on stream resets that f29f262 removes. This
 scenario was not run again at this scale.
 
+That scenario's invoices, 420 MB/s through one proxy, also nearly fill the one thread that read, encrypted and sent them.
+`--bulk-threads` now take the last two steps. The invoices alone, with a quota that allows 91.7%, on saturated shared CPUs:
+
+| Bulk threads | Busiest thread | Results | Share of the time in which the gateways waited for a CPU |
+|---|---|---|---|
+| 0 | 93, 89% | 82, 85% | Not recorded, 10% |
+| 2 | 72, 53%, not recorded | 54, 89, 47% | Not recorded, 27, 43% |
+
+The threads shorten the busiest one's work, but these runs are too noisy to show what that gains. In each but the best, 4 to 14
+requests got no reply in time, most likely because their bodies had not been read. A body that is incomplete at the
+deadline is now refused; that was tested, and not run under this load.
+
 `benchmarks/proxy/run.py faults restart`, one run on the same machine, with four threads each of unmodified
 `tritonclient.grpc`, `tritonclient.http` and curl. A thread that waits sends nothing, so the losses are a lower bound.
 
