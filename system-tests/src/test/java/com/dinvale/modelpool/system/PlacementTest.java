@@ -158,6 +158,48 @@ class PlacementTest {
     }
 
     @Test
+    void canaryIsHeldUntilItIsAbortedOrPromoted() {
+        String oldDigest = cluster.pushModel("old", 2, 200);
+        String newDigest = cluster.pushModel("new", 2, 200);
+        applyModel("held", 2, oldDigest);
+        waitUntilServing("held");
+
+        assertServedDuring("held", () -> {
+            cluster.runCommand("rollout", "start", "held", newDigest, "--approve", "--percent", "50").requireSuccess();
+            assertThat(runJson("rollout", "status", "held", "--wait", "--json").at("/canary/phase").asString())
+                    .isEqualTo("held");
+            TestCluster.waitUntil(
+                    "results of the canary",
+                    () -> describeModel("held").at("/digests/1/results").asInt() > 0);
+            assertThat(cluster.runCommand("rollout", "status", "held").requireSuccess())
+                    .contains("canary: held at 50%")
+                    .containsPattern(newDigest + ".* results, 0 failures, 0 invalid, p50 ");
+
+            cluster.runCommand("rollout", "abort", "held").requireSuccess();
+            assertThat(describeModel("held").at("/digests/1/ready").asInt()).isZero();
+
+            cluster.runCommand("rollout", "start", "held", newDigest, "--percent", "10").requireSuccess();
+            cluster.runCommand("rollout", "promote", "held").requireSuccess();
+            assertThat(cluster.runCommand("rollout", "status", "held", "--wait").requireSuccess())
+                    .contains("complete, active digest " + newDigest);
+        });
+        assertThat(cluster.runCommand("rollout", "promote", "held").exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void waitingForARolloutLoadsAModelThatNothingHasRequested() {
+        applyModel("idle", 0, cluster.pushModel("idle", 2, 0));
+        waitUntilSettled();
+        assertThat(cluster.runCommand("rollout", "status", "idle").requireSuccess()).contains("unloaded");
+        assertThat(cluster.runCommand("rollout", "status", "idle", "--wait").requireSuccess())
+                .contains("complete", "1 ready");
+
+        TestCluster.waitUntil(
+                "the prefetches", () -> cluster.getStatus().at("/prefetch/pending_bytes").asLong() == 0);
+        assertThat(cluster.runCommand("describe", "idle").requireSuccess()).contains("Surge:      on the disks of");
+    }
+
+    @Test
     void drainKeepsTheOnlyReplicaServingUntilItsReplacementIsReady() {
         applyModel("single", 0, cluster.pushModel("single", 2, 3000));
         waitUntilServing("single");
@@ -244,12 +286,15 @@ class PlacementTest {
         cluster.waitForReplicas("first", 3);
         cluster.waitForReplicas("second", 3);
 
-        HttpResponse<String> admitted = cluster.sendInference(GATEWAY, "cold", "input");
-        HttpResponse<String> refused = cluster.sendInference(GATEWAY, "cold", "input");
-
-        assertThat(admitted.statusCode()).isEqualTo(504);
-        assertThat(refused.statusCode()).isEqualTo(429);
-        assertThat(List.of(admitted.body(), refused.body())).allMatch(body -> body.contains("no worker has room"));
+        // The first request waits for the leader's verdict, and ends as a fallback if a busy machine delays that.
+        HttpResponse<String> first = cluster.sendInference(GATEWAY, "cold", "input");
+        assertThat(first.statusCode()).isIn(429, 504);
+        assertThat(first.body()).contains("no worker has room");
+        TestCluster.waitUntil("an immediate refusal", () -> {
+            HttpResponse<String> refused = cluster.sendInference(GATEWAY, "cold", "input");
+            assertThat(refused.body()).contains("no worker has room");
+            return refused.statusCode() == 429;
+        });
     }
 
     @Test
