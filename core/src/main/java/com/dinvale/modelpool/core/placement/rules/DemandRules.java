@@ -57,15 +57,13 @@ public final class DemandRules {
 
     /** Raises standby replicas to elastic ones, and then loads more. */
     public static List<Action> scaleOut(ClusterState state, ModelState model) {
-        // Halfway to the margin of scale-in, so that noise in the rate does not add replicas one by one.
         double requiredSlots = model.getSlots().getRequiredSlots();
-        double targetSlots = requiredSlots * (1 + DEMAND.scaleMargin()) / 2;
         ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND);
         int loadLimit = model.getMaxReplicas() - state.countReplicas(model, replica -> !replica.isRetiring());
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
-        WorkerSearch search = fillSlots(new WorkerSearch(state, request, 0), targetSlots);
+        WorkerSearch search = fillSlots(new WorkerSearch(state, request, 0), requiredSlots);
         if (search.getSuppliedSlots() < requiredSlots && loadLimit > 0) {
-            search = fillSlots(new WorkerSearch(state, request, loadLimit), targetSlots);
+            search = fillSlots(new WorkerSearch(state, request, loadLimit), requiredSlots);
         }
         // A queued model whose turn has come keeps it until a replica can be evicted.
         return search.getActions().isEmpty() && !search.isFailing() && ColdStarts.isQueued(state, model)

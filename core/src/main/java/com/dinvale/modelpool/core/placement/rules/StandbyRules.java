@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
@@ -35,9 +34,7 @@ public final class StandbyRules {
         Map<ModelState, Integer> counts = new HashMap<>();
         for (ModelState model : state.getModels()) {
             int count = state.countReplicas(model, Replica::isStandby);
-            // A reserve that is still being placed or replaced has the first claim on the memory.
             if (count < computeTarget(state, model, count)
-                    && model.getObstacle(Purpose.RESERVE) == Obstacle.NONE
                     && model.getRollout().getPhase() != Rollout.Phase.CANARY
                     && !model.isBackingOff(model.getRollout().getSafeVersion(), state.getNanos())) {
                 counts.put(model, count);

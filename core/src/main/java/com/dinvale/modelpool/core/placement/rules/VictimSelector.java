@@ -108,11 +108,9 @@ final class VictimSelector {
         return justified ? new Selection(selected, cost) : null;
     }
 
-    /** It uses the recent peak, so that a short lull costs no replica. */
     private double computePressureAfterEviction(ModelState model) {
         SlotEstimate slots = model.getSlots();
-        return model.computePressure(
-                slots.getPeakBusySlots(), slots.getMeanReplicaSlots() * (countReplicas(model) - 1));
+        return model.computePressure(slots.getBusySlots(), slots.getMeanReplicaSlots() * (countReplicas(model) - 1));
     }
 
     private boolean isEvictable(Replica replica) {
@@ -142,21 +140,16 @@ final class VictimSelector {
                                 >= Math.max(RESIDENCY.minResidencyNanos(), 2 * model.getLoadNanos()));
     }
 
-    /** The cost rises with the time to load the replica again, and with the requests that would miss it. */
+    /** The cost rises with the requests that would miss the replica. */
     private double computeCost(Replica replica) {
         ModelState model = replica.getModel();
         int count = countReplicas(model);
-        double cost = COSTS.occupancy()
-                * replica.getMemoryBytes()
-                / replica.getWorker().getSpec().getMemoryBytes();
         if (!replica.isStandby()) {
             double slots = model.getSlots().getMeanReplicaSlots();
             double missedSlots = Math.clamp(model.getSlots().getRequiredSlots() - slots * (count - 1), 0, slots);
-            return cost + COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
+            return COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
         }
         double requestCount = model.getDemand().countRecentRequests(nowNanos);
-        // A critical standby replica is there to replace part of the reserve.
-        double popularity = model.isCritical() ? 0.5 : count > 1 ? 0 : requestCount / (4 + requestCount);
-        return cost + 1.0 / count + COSTS.popularVictim() * popularity;
+        return 1.0 / count + (count > 1 ? 0 : COSTS.popularVictim() * requestCount / (4 + requestCount));
     }
 }

@@ -204,7 +204,7 @@ public final class PlacementThresholds {
      * @param strandedSlots for a worker that fits the largest model, since nothing else would use the others' slots
      * @param popularVictim at most, for evicting the only replica of an idle model
      * @param contention for a worker whose shared slots are all busy
-     * @param occupancy per other replica on the worker, and for a victim of the size of its memory
+     * @param occupancy per other replica on the worker
      */
     public record Costs(
             double lastSharedSlot,

@@ -53,17 +53,13 @@ public final class SlotEstimate {
         return busySlots;
     }
 
-    /** Returns the peak of the busy slots over the last one to two periods of {@code DEMAND.idleNanos()}. */
-    public double getPeakBusySlots() {
-        return Math.max(peakSlots, previousPeakSlots);
-    }
-
     public double getRequiredSlots() {
         return correction * addHeadroom(busySlots);
     }
 
+    /** Returns the peak over the last one to two periods of {@code DEMAND.idleNanos()}. */
     public double getPeakRequiredSlots() {
-        return correction * addHeadroom(getPeakBusySlots());
+        return correction * addHeadroom(Math.max(peakSlots, previousPeakSlots));
     }
 
     /** Returns the shared slots that each replica keeps busy. */
@@ -100,11 +96,9 @@ public final class SlotEstimate {
         }
     }
 
-    /** A warm-up request is slower than later ones, so the shortest is the best estimate until gateways report. */
+    /** A replica's warm-up request is the estimate until gateways report. */
     void recordWarmUp(long nanos) {
-        if (nanos > 0 && (serviceNanos == 0 || nanos * DEMAND.scaleMargin() < serviceNanos)) {
-            serviceNanos = nanos;
-        }
+        serviceNanos = serviceNanos == 0 ? nanos : serviceNanos;
     }
 
     void updateDemand(double rate, double exclusiveSlots, int replicaCount, long nowNanos) {
