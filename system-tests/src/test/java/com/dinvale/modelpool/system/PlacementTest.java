@@ -183,7 +183,7 @@ class PlacementTest {
             assertThat(cluster.runCommand("rollout", "status", "held", "--wait").requireSuccess())
                     .contains("complete, active digest " + newDigest);
         });
-        assertThat(cluster.runCommand("rollout", "promote", "held").exitCode()).isEqualTo(1);
+        assertThat(cluster.runCommand("rollout", "promote", "held").exitStatus()).isEqualTo(1);
     }
 
     @Test

@@ -109,7 +109,7 @@ class PackingTest {
         pool.ratesByModel.put(declining, 10.0);
         pool.advanceSeconds(3);
         int busyCount = pool.listReady(busy).size();
-        pool.addModels(createModel("pinned", 0, 4));
+        pool.addModels(createCritical("pinned", 4));
         pool.advanceSeconds(0.1);
 
         assertThat(pool.listReady(busy)).hasSize(busyCount);
