@@ -165,8 +165,11 @@ class PlacementTest {
         waitUntilServing("held");
 
         assertServedDuring("held", () -> {
-            cluster.runCommand("rollout", "start", "held", newDigest, "--approve", "--percent", "50").requireSuccess();
-            assertThat(runJson("rollout", "status", "held", "--wait", "--json").at("/canary/phase").asString())
+            cluster.runCommand("rollout", "start", "held", newDigest, "--approve", "--percent", "50")
+                    .requireSuccess();
+            assertThat(runJson("rollout", "status", "held", "--wait", "--json")
+                            .at("/canary/phase")
+                            .asString())
                     .isEqualTo("held");
             TestCluster.waitUntil(
                     "results of the canary",
@@ -178,24 +181,28 @@ class PlacementTest {
             cluster.runCommand("rollout", "abort", "held").requireSuccess();
             assertThat(describeModel("held").at("/digests/1/ready").asInt()).isZero();
 
-            cluster.runCommand("rollout", "start", "held", newDigest, "--percent", "10").requireSuccess();
+            cluster.runCommand("rollout", "start", "held", newDigest, "--percent", "10")
+                    .requireSuccess();
             cluster.runCommand("rollout", "promote", "held").requireSuccess();
             assertThat(cluster.runCommand("rollout", "status", "held", "--wait").requireSuccess())
                     .contains("complete, active digest " + newDigest);
         });
-        assertThat(cluster.runCommand("rollout", "promote", "held").exitStatus()).isEqualTo(1);
+        assertThat(cluster.runCommand("rollout", "promote", "held").exitStatus())
+                .isEqualTo(1);
     }
 
     @Test
     void waitingForARolloutLoadsAModelThatNothingHasRequested() {
         applyModel("idle", 0, cluster.pushModel("idle", 2, 0));
         waitUntilSettled();
-        assertThat(cluster.runCommand("rollout", "status", "idle").requireSuccess()).contains("unloaded");
+        assertThat(cluster.runCommand("rollout", "status", "idle").requireSuccess())
+                .contains("unloaded");
         assertThat(cluster.runCommand("rollout", "status", "idle", "--wait").requireSuccess())
                 .contains("complete", "1 ready");
 
         TestCluster.waitUntil(
-                "the prefetches", () -> cluster.getStatus().at("/prefetch/pending_bytes").asLong() == 0);
+                "the prefetches",
+                () -> cluster.getStatus().at("/prefetch/pending_bytes").asLong() == 0);
         assertThat(cluster.runCommand("describe", "idle").requireSuccess()).contains("Surge:      on the disks of");
     }
 

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where replicas live, for one leader term. The package {@code state} learns residency from the workers and
@@ -47,8 +48,10 @@ public final class Planner implements AutoCloseable {
     public static final long ROUND_NANOS = LOADS.roundNanos();
     /** A model is planned in every round for this long after a change, and the pool is not settled. */
     private static final long SETTLE_NANOS = 2 * LIVENESS.handoverNanos();
-    /** Standby replicas and prefetches are planned in at most one part in this many of the time. */
-    private static final int BACKGROUND_DUTY_DIVISOR = 20;
+    /** Standby replicas, and each model that has not changed, are planned once in this many rounds. */
+    private static final long ROUNDS_PER_PASS = LOADS.retryNanos() / ROUND_NANOS;
+    /** Prefetches are planned in at most one part in this many of the time. */
+    private static final int PREFETCH_DUTY_DIVISOR = 10;
 
     private final PauseAwareClock livenessClock;
     private final ClusterState state;
@@ -58,8 +61,13 @@ public final class Planner implements AutoCloseable {
     private final ModelTracker models;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
-    private long nextBackgroundNanos;
+    private @Nullable PrefetchRules prefetchPass;
+    private long nextPrefetchNanos;
+    /** The time that the current pass has taken. */
+    private long prefetchPassNanos;
+
     private boolean discovering = true;
+    private long lastDiscoveryNanos;
 
     /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. */
     public Planner(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
@@ -70,7 +78,7 @@ public final class Planner implements AutoCloseable {
         workers = new WorkerTracker(state, writer, events, livenessClock, term);
         models = new ModelTracker(state, events);
         startNanos = livenessClock.getNanos();
-        nextBackgroundNanos = scheduler.getNanos();
+        nextPrefetchNanos = scheduler.getNanos();
     }
 
     public EventLog getEvents() {
@@ -140,6 +148,7 @@ public final class Planner implements AutoCloseable {
     public void planRound() {
         workers.updateLiveness();
         long termNanos = livenessClock.getNanos() - startNanos;
+        lastDiscoveryNanos = discovering ? state.getNanos() : lastDiscoveryNanos;
         discovering = discovering && !isDiscoveryComplete(termNanos);
         // Late workers must not hold up an acknowledged change. Surplus loads are cancelled when they report.
         if (discovering && termNanos < LIVENESS.discoveryNanos()) {
@@ -155,8 +164,10 @@ public final class Planner implements AutoCloseable {
             }
         }
         planDemand(dueModels);
-        if (!discovering && state.getNanos() - nextBackgroundNanos >= 0 && state.getRemainingLoadCount() > 0) {
-            planBackground();
+        if (!discovering && state.getRoundCount() % ROUNDS_PER_PASS == 0) {
+            planStandby();
+        } else if (!discovering && state.getNanos() - nextPrefetchNanos >= 0) {
+            planPrefetches();
         }
         writer.finishRound();
     }
@@ -176,12 +187,11 @@ public final class Planner implements AutoCloseable {
     /** Returns the models that have changed or wait for something, and of the others a different few in each round. */
     private List<ModelState> selectDueModels() {
         long nowNanos = state.getNanos();
-        long roundsPerPass = LOADS.retryNanos() / ROUND_NANOS;
         List<ModelState> due = new ArrayList<>();
         int index = state.getRoundCount();
         for (ModelState model : state.getModels()) {
             models.updateDemand(model);
-            if (index++ % roundsPerPass == 0
+            if (index++ % ROUNDS_PER_PASS == 0
                     || state.getRoundCount() == 1
                     || nowNanos - model.getChangedNanos() < SETTLE_NANOS
                     || model.getRollout().isReplacing()
@@ -211,27 +221,39 @@ public final class Planner implements AutoCloseable {
         writer.applyActions(ColdStarts.limitQueue(state, growing));
     }
 
-    private void planBackground() {
+    private void planPrefetches() {
         long beginNanos = state.getNanos();
+        if (prefetchPass == null) {
+            prefetchPass = new PrefetchRules(state);
+        }
+        writer.applyActions(prefetchPass.planNextGoals());
+        prefetchPassNanos += state.getNanos() - beginNanos;
+        PrefetchPlan finished = prefetchPass.findPlan();
+        if (finished != null) {
+            prefetchPlan = finished;
+            prefetchPass = null;
+            nextPrefetchNanos = beginNanos + Math.max(LOADS.retryNanos(), PREFETCH_DUTY_DIVISOR * prefetchPassNanos);
+            prefetchPassNanos = 0;
+        }
+    }
+
+    private void planStandby() {
         for (StandbyRules.Group group : StandbyRules.listGroups(state)) {
             // The models of a group have one size, so a few without capacity show that the rest have none either.
             int missCount = 0;
             for (int index = 0; index < group.models().size() && missCount < LOADS.failureCount(); index++) {
                 List<Action> actions =
-                        StandbyRules.loadStandby(state, group.models().get(index), group.getLoadLimit());
+                        StandbyRules.loadStandby(state, group.models().get(index), group.loadLimit());
                 missCount += actions.isEmpty() ? 1 : 0;
                 writer.applyActions(actions);
             }
         }
-        prefetchPlan = PrefetchRules.planPrefetches(state);
-        writer.applyActions(prefetchPlan.actions());
-        nextBackgroundNanos =
-                beginNanos + Math.max(LOADS.retryNanos(), BACKGROUND_DUTY_DIVISOR * (state.getNanos() - beginNanos));
     }
 
     /** Returns whether no load or eviction is planned or under way, and the gateways have a link to every worker. */
     public boolean isSettled() {
         return !discovering
+                && state.getNanos() - lastDiscoveryNanos >= SETTLE_NANOS
                 && !writer.hasUnsentChanges()
                 && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
                 && state.getOccupancies().stream().allMatch(Planner::isSettled)

@@ -197,6 +197,21 @@ class ColdStartTest {
     }
 
     @Test
+    void busyModelScalesOutAheadOfSingleRequestsForOthers() {
+        List<String> names =
+                IntStream.range(0, 1000).mapToObj(index -> "model-" + index).toList();
+        startPool(100, 8, names.stream().map(this::createModel).toArray(ModelPolicy.Builder[]::new));
+        pool.startRate = 20;
+        new SimulatedClient(pool, names.stream().collect(Collectors.toMap(name -> name, _ -> 0.04)));
+        pool.advanceSeconds(5);
+
+        SimulatedClient busyClient = new SimulatedClient(pool, Map.of("model-0", 600.0));
+        pool.advanceSeconds(12);
+
+        assertThat(busyClient.computeSuccessRatio()).isGreaterThan(0.95);
+    }
+
+    @Test
     void loadsFinishOnAMachineThatCannotKeepUpWithTheMisses() {
         List<String> names =
                 IntStream.range(0, 400).mapToObj(index -> "model-" + index).toList();

@@ -103,13 +103,13 @@ class PackingTest {
     @CsvSource({"first, second", "second, first"})
     void reserveEvictsFromTheModelThatCanSpareAReplica(String declining, String busy) {
         addGroup(20, 1, createModel("first", 0, 0), createModel("second", 0, 0));
-        pool.ratesByModel.put("first", 125.0);
-        pool.ratesByModel.put("second", 125.0);
+        pool.ratesByModel.put("first", 135.0);
+        pool.ratesByModel.put("second", 135.0);
         pool.advanceSeconds(10);
         pool.ratesByModel.put(declining, 10.0);
-        pool.advanceSeconds(3);
+        pool.advanceSeconds(4.5);
         int busyCount = pool.listReady(busy).size();
-        pool.addModels(createCritical("pinned", 4));
+        pool.addModels(createCritical("pinned", 3));
         pool.advanceSeconds(0.1);
 
         assertThat(pool.listReady(busy)).hasSize(busyCount);

@@ -39,7 +39,13 @@ public final class DemandRules {
     /** Returns the models that can grow, by priority and then by need. */
     public static List<ModelState> listGrowingModels(ClusterState state) {
         long nowNanos = state.getNanos();
-        // Models without a replica go first, in the order of their arrival, so that none waits longer than predicted.
+        // A model that lacks slots for many requests a second goes first, because each of its loads serves them all.
+        ToDoubleFunction<ModelState> unservedRate = model -> {
+            SlotEstimate slots = model.getSlots();
+            double rate = slots.getRate() * (1 - slots.getSuppliedSlots() / slots.getRequiredSlots());
+            return rate < DEMAND.urgentRate() ? 0 : rate;
+        };
+        // Then come models without a replica, in the order of their arrival, so that none waits longer than predicted.
         ToDoubleFunction<ModelState> need = model -> !state.getReplicas(model).isEmpty()
                 ? model.computePressure(
                         model.getSlots().getBusySlots(), model.getSlots().getSuppliedSlots())
@@ -49,6 +55,7 @@ public final class DemandRules {
         return state.getModels().stream()
                 .filter(model -> canGrow(model, nowNanos))
                 .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
+                        .thenComparingDouble(unservedRate)
                         .thenComparing(model -> state.getReplicas(model).isEmpty())
                         .thenComparingDouble(need)
                         .reversed())

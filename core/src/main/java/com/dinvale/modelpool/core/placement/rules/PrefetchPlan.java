@@ -1,23 +1,17 @@
 package com.dinvale.modelpool.core.placement.rules;
 
-import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import java.util.List;
 import java.util.Map;
 
 /**
- * The prefetches to start now, and how far the disks are from their goal.
+ * How far the disks are from their goal.
  *
  * @param pendingCopies the copies that are being fetched, or that wait for an idle worker
  * @param parallelism the prefetches that are running
  */
 public record PrefetchPlan(
-        List<Action> actions,
-        Map<ModelState, Readiness> readinessByModel,
-        int pendingCopies,
-        long pendingBytes,
-        int parallelism) {
-    public static final PrefetchPlan EMPTY = new PrefetchPlan(List.of(), Map.of(), 0, 0, 0);
+        Map<ModelState, Readiness> readinessByModel, int pendingCopies, long pendingBytes, int parallelism) {
+    public static final PrefetchPlan EMPTY = new PrefetchPlan(Map.of(), 0, 0, 0);
 
     /**
      * How ready one model is for a surge and for the loss of part of its reserve.

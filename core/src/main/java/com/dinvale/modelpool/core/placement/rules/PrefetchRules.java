@@ -21,22 +21,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts artifacts on the disks of the workers that could need them, so that neither a surge nor the replacement of a
  * reserve has to fetch. Every model's first copy and the replacements of its reserve come first, then what the quotas
  * could need; in both, critical models and then the largest, whose fetch takes longest (journal/prefetch.md).
+ *
+ * <p>An instance is one pass over the models, which a large pool spreads over many rounds.
  */
 public final class PrefetchRules {
-    /** Bounds the duration of a plan. The models after this many with missing copies are planned when those are done. */
+    /** Bounds the duration of a pass. The models after this many with missing copies are planned when those are done. */
     private static final int MAX_SCAN_COUNT = 32;
+
+    /** Bounds the workers and copies that one round visits. */
+    private static final int VISITS_PER_ROUND = 5000;
 
     private record Choice(Occupancy occupancy, double cost) {}
 
     private final ClusterState state;
     private final ArtifactState artifacts;
-    private final long nowNanos;
-    private final LoadBudget budget;
+    private final List<ModelState> models;
     /** The cache's bytes that replicas and the goals so far leave, for each schedulable worker. */
     private final Map<WorkerState, Long> freeBytesByWorker = new LinkedHashMap<>();
     /** The workers whose copy of a digest, present or planned, {@link #freeBytesByWorker} accounts for. */
@@ -44,28 +49,41 @@ public final class PrefetchRules {
 
     private final List<Action> actions = new ArrayList<>();
     private final Map<ModelState, PrefetchPlan.Readiness> readinessByModel = new HashMap<>();
+    private LoadBudget budget;
+    /** Each model has two goals: its index for the reserve, and that plus the number of models for a surge. */
+    private int goalIndex;
+    /** No cache has room for an artifact of this size. */
+    private long unfittingBytes = Long.MAX_VALUE;
+
+    private int visitCount;
     private int scanCount;
     private int pendingCopies;
     private long pendingBytes;
 
-    private PrefetchRules(ClusterState state) {
+    public PrefetchRules(ClusterState state) {
         this.state = state;
         artifacts = state.getArtifacts();
-        nowNanos = state.getNanos();
+        models = state.getModels();
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
+        state.getOccupancies().forEach(this::addWorker);
     }
 
-    public static PrefetchPlan planPrefetches(ClusterState state) {
-        PrefetchRules rules = new PrefetchRules(state);
-        state.getOccupancies().forEach(rules::addWorker);
-        state.getModels().forEach(model -> rules.planModel(model, false));
-        state.getModels().forEach(model -> rules.planModel(model, true));
-        return new PrefetchPlan(
-                rules.actions,
-                rules.readinessByModel,
-                rules.pendingCopies,
-                rules.pendingBytes,
-                Math.max(1, rules.budget.getChargedWorkerCount()));
+    /** Continues the pass, and returns the prefetches to start now. */
+    public List<Action> planNextGoals() {
+        actions.clear();
+        budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
+        for (visitCount = 0; visitCount < VISITS_PER_ROUND && goalIndex < 2 * models.size(); goalIndex++) {
+            planModel(models.get(goalIndex % models.size()), goalIndex >= models.size());
+        }
+        return List.copyOf(actions);
+    }
+
+    /** Returns null until the pass has ended. */
+    public @Nullable PrefetchPlan findPlan() {
+        return goalIndex < 2 * models.size()
+                ? null
+                : new PrefetchPlan(
+                        readinessByModel, pendingCopies, pendingBytes, Math.max(1, budget.getChargedWorkerCount()));
     }
 
     private void addWorker(Occupancy occupancy) {
@@ -91,7 +109,7 @@ public final class PrefetchRules {
     private void planModel(ModelState model, boolean forSurge) {
         ApprovedArtifact artifact =
                 model.findArtifact(model.getRollout().getTargetVersion().getDigest());
-        if (artifact == null) {
+        if (artifact == null || state.getPolicy().findApproval(model.getName(), artifact.getDigest()) == null) {
             return;
         }
         // Twice the replacements, because some of the chosen workers fail with the reserve, or are full by then.
@@ -100,6 +118,7 @@ public final class PrefetchRules {
         int requiredCount = Math.min(count, freeBytesByWorker.size());
         Set<WorkerState> holders = artifacts.getHolders(artifact.getDigest());
         Set<WorkerState> retained = getRetained(artifact);
+        visitCount += 1 + holders.size();
         for (WorkerState holder : holders) {
             if (retained.size() < requiredCount && !retained.contains(holder) && canHost(holder, model, artifact)) {
                 retainCopy(holder, artifact);
@@ -127,6 +146,9 @@ public final class PrefetchRules {
 
     /** Returns whether the model could have a replica on {@code worker} beside the pinned ones. */
     private boolean canHost(WorkerState worker, ModelState model) {
+        if (!worker.isSchedulable()) {
+            return false;
+        }
         Occupancy occupancy = state.getOccupancy(worker);
         return worker.allowsRuntime(model.getRollout().getTargetVersion())
                 && occupancy.canFit(model, Replica::isPinned)
@@ -139,6 +161,9 @@ public final class PrefetchRules {
 
     /** Plans up to {@code missingCount} copies, and returns how many of them no worker could ever use. */
     private int addCopies(ModelState model, ApprovedArtifact artifact, int missingCount, boolean forSurge) {
+        if (artifact.getSizeBytes() >= unfittingBytes) {
+            return 0;
+        }
         if (scanCount >= MAX_SCAN_COUNT) {
             addPending(artifact, missingCount);
             return 0;
@@ -149,6 +174,8 @@ public final class PrefetchRules {
         Set<WorkerState> retained = getRetained(artifact);
         List<Choice> choices = new ArrayList<>();
         int hostCount = 0;
+        long nowNanos = state.getNanos();
+        visitCount += freeBytesByWorker.size();
         for (Map.Entry<WorkerState, Long> entry : freeBytesByWorker.entrySet()) {
             WorkerState worker = entry.getKey();
             if (!retained.contains(worker) && canHost(worker, model)) {
@@ -164,6 +191,10 @@ public final class PrefetchRules {
             }
         }
         scanCount += choices.isEmpty() ? 0 : 1;
+        if (choices.isEmpty()
+                && freeBytesByWorker.values().stream().allMatch(bytes -> bytes < artifact.getSizeBytes())) {
+            unfittingBytes = artifact.getSizeBytes();
+        }
         choices.sort(Comparator.comparingDouble(Choice::cost));
         for (Choice choice : choices.subList(0, Math.min(missingCount, choices.size()))) {
             WorkerState worker = choice.occupancy().getWorker();

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.core.placement.rules;
 
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
-
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -18,13 +16,8 @@ import java.util.TreeMap;
 
 /** Fills free memory with standby replicas: for a part of each critical reserve, then for the largest models. */
 public final class StandbyRules {
-    /** The models whose next standby replica has one rank, those with the fewest first. They have one size. */
-    public record Group(List<ModelState> models) {
-        /** Returns each model's share of a round's loads. */
-        public int getLoadLimit() {
-            return Math.max(1, LOADS.loadsPerRound() / models.size() / 4);
-        }
-    }
+    /** The models whose next standby replica has one rank, those with the fewest first. They have one size, and each may start {@code loadLimit} loads. */
+    public record Group(List<ModelState> models, int loadLimit) {}
 
     private StandbyRules() {}
 
@@ -46,7 +39,10 @@ public final class StandbyRules {
         modelsByRank
                 .values()
                 .forEach(models -> models.sort(Comparator.comparing(model -> counts.getOrDefault(model, 0))));
-        return modelsByRank.values().stream().map(Group::new).toList();
+        return modelsByRank.values().stream()
+                .map(models ->
+                        new Group(models, Math.max(1, state.getOccupancies().size() / models.size())))
+                .toList();
     }
 
     /** Returns the target up to which the model's next standby replicas have one rank. */

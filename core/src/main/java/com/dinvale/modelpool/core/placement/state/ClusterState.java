@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers, models and replicas. Only this package changes them; the planning rules read them. */
 public final class ClusterState {
+    /** A search of the workers takes about as long as this many loads. */
+    private static final int SEARCH_LOAD_COUNT = 20;
+
     private final Scheduler scheduler;
     private final ArtifactState artifacts = new ArtifactState();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
@@ -215,7 +218,9 @@ public final class ClusterState {
     }
 
     void chargeRound(int loadCount) {
-        remainingLoadCount = getNanos() - roundStartNanos >= LOADS.roundNanos() ? 0 : remainingLoadCount - loadCount;
+        remainingLoadCount = getNanos() - roundStartNanos >= LOADS.roundNanos()
+                ? 0
+                : remainingLoadCount - (loadCount == 0 ? 0 : Math.max(SEARCH_LOAD_COUNT, loadCount));
     }
 
     void addWorker(WorkerState worker) {

@@ -29,7 +29,8 @@ public final class PlacementThresholds {
             /* scaleMargin= */ 1.2,
             /* shortfallRatio= */ 0.005,
             /* maxCorrection= */ 4,
-            /* minSlots= */ 0.05);
+            /* minSlots= */ 0.05,
+            /* urgentRate= */ 4);
     public static final Loads LOADS = new Loads(
             /* roundNanos= */ 25 * MILLISECOND,
             /* loadsPerRound= */ 200,
@@ -110,6 +111,7 @@ public final class PlacementThresholds {
      * @param shortfallRatio share of requests without a result that shows the estimate to be too low
      * @param maxCorrection limit on the factor by which shortfalls raise the estimate
      * @param minSlots a replica that gets fewer slots is not worth a load
+     * @param urgentRate requests per second without a slot from which a model passes others in the queue for loads
      */
     public record Demand(
             long windowNanos,
@@ -123,7 +125,8 @@ public final class PlacementThresholds {
             double scaleMargin,
             double shortfallRatio,
             double maxCorrection,
-            double minSlots) {}
+            double minSlots,
+            double urgentRate) {}
 
     /**
      * How loads are searched for and retried.

@@ -11,6 +11,7 @@ public final class SlotEstimate {
     private final DurationSamples serviceTimes = new DurationSamples();
     private long serviceNanos;
     private long serviceSampleNanos;
+    private double admittedRate;
     private double busySlots;
     private double sharedSlotsPerReplica;
     private double suppliedSlots;
@@ -46,6 +47,11 @@ public final class SlotEstimate {
 
     public DurationSamples getServiceTimes() {
         return serviceTimes;
+    }
+
+    /** Returns the requests per second within the quota. */
+    public double getRate() {
+        return admittedRate;
     }
 
     /** Returns the slots that the admitted demand keeps busy. */
@@ -102,6 +108,7 @@ public final class SlotEstimate {
     }
 
     void updateDemand(double rate, double exclusiveSlots, int replicaCount, long nowNanos) {
+        admittedRate = rate;
         busySlots = rate * (serviceNanos == 0 ? DEMAND.defaultServiceNanos() : serviceNanos) / SECOND;
         sharedSlotsPerReplica = Math.max(0, busySlots - exclusiveSlots) / Math.max(1, replicaCount);
         if (nowNanos - periodStartNanos >= DEMAND.idleNanos() || rate == 0) {
