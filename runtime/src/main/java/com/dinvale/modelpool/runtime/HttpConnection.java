@@ -115,7 +115,7 @@ final class HttpConnection implements Closeable {
         if (byteCount < 0 || byteCount > MAX_BODY_BYTES - body.getByteCount()) {
             throw new InvalidInputException("the response to these inputs has more than " + MAX_BODY_BYTES + " bytes");
         }
-        ByteBuffer target = body.appendBytes((int) byteCount);
+        ByteBuffer target = body.reserveBytes((int) byteCount);
         int bufferedBytes = Math.min(input.remaining(), target.remaining());
         target.put(input.array(), input.position(), bufferedBytes);
         input.position(input.position() + bufferedBytes);

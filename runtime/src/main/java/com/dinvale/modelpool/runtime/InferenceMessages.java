@@ -12,8 +12,8 @@ import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.JsonWriter;
+import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -23,14 +23,13 @@ import java.util.stream.LongStream;
 
 /** The client's side of the Open Inference Protocol's REST bodies, with or without its binary tensor extension. */
 final class InferenceMessages {
+    /** Gson writes each token separately, and every write to a charset encoder allocates. */
+    private static final int WRITE_BUFFER_CHARS = 512;
+
     private InferenceMessages() {}
 
-    private static JsonReader openReader(ByteBuffer json) {
-        return new JsonReader(new InputStreamReader(NativeBuffer.openStream(json.duplicate()), UTF_8));
-    }
-
     static JsonObject parseObject(ByteBuffer json) {
-        return JsonParser.parseReader(openReader(json)).getAsJsonObject();
+        return JsonParser.parseReader(new BoundedJsonReader(json)).getAsJsonObject();
     }
 
     /** Reads a model's metadata. An input without a {@code shape} accepts any. */
@@ -72,7 +71,8 @@ final class InferenceMessages {
             throws IOException {
         NativeBuffer json = new NativeBuffer(arena);
         List<ByteBuffer> parts = new ArrayList<>();
-        try (JsonWriter writer = new JsonWriter(new OutputStreamWriter(json, UTF_8))) {
+        try (JsonWriter writer =
+                new JsonWriter(new BufferedWriter(new OutputStreamWriter(json, UTF_8), WRITE_BUFFER_CHARS))) {
             writer.beginObject().name("inputs").beginArray();
             for (Tensor input : inputs) {
                 writer.beginObject().name("name").value(input.getName());
@@ -126,18 +126,12 @@ final class InferenceMessages {
             if (index == outputs.size()) {
                 outputs.add(new Output());
             }
-            outputs.get(index).readField(key, reader);
+            outputs.get(index).readField(key, reader, arena);
         });
-        // The data of a tensor may precede its datatype, so it needs a pass of its own.
-        if (outputs.stream().anyMatch(output -> output.binaryBytes < 0)) {
-            readOutputs(json, (index, key, reader) -> {
-                Output output = outputs.get(index);
-                if (key.equals("data") && output.binaryBytes < 0) {
-                    output.data = JsonElements.readElements(reader, DataType.parseName(output.datatype), arena);
-                } else {
-                    reader.skipValue();
-                }
-            });
+        for (Output output : outputs) {
+            if (output.dataSkipped) {
+                readSkippedData(json, outputs, arena);
+            }
         }
         List<Tensor> tensors = new ArrayList<>();
         for (Output output : outputs) {
@@ -150,8 +144,20 @@ final class InferenceMessages {
         return tensors;
     }
 
+    /** The data of a tensor may precede its datatype, and then needs a second pass. */
+    private static void readSkippedData(ByteBuffer json, List<Output> outputs, Arena arena) throws IOException {
+        readOutputs(json, (index, key, reader) -> {
+            Output output = outputs.get(index);
+            if (key.equals("data") && output.dataSkipped) {
+                output.readData(reader, arena);
+            } else {
+                reader.skipValue();
+            }
+        });
+    }
+
     private static void readOutputs(ByteBuffer json, FieldReader fieldReader) throws IOException {
-        JsonReader reader = openReader(json);
+        JsonReader reader = new BoundedJsonReader(json);
         // Python writes NaN and Infinity, which are not JSON.
         reader.setStrictness(Strictness.LENIENT);
         for (reader.beginObject(); !reader.nextName().equals("outputs"); ) {
@@ -176,12 +182,26 @@ final class InferenceMessages {
         long[] shape = {};
         int binaryBytes = -1;
         ByteBuffer data = ByteBuffer.allocate(0);
+        boolean dataSkipped;
 
-        void readField(String key, JsonReader reader) throws IOException {
+        void readData(JsonReader reader, Arena arena) throws IOException {
+            data = JsonElements.readElements(reader, DataType.parseName(datatype), arena);
+            dataSkipped = false;
+        }
+
+        void readField(String key, JsonReader reader, Arena arena) throws IOException {
             switch (reader.peek() == JsonToken.NULL ? "" : key) {
                 case "name" -> name = reader.nextString();
                 case "datatype" -> datatype = reader.nextString();
                 case "binary_data_size" -> binaryBytes = reader.nextInt();
+                case "data" -> {
+                    dataSkipped = datatype.isEmpty();
+                    if (dataSkipped) {
+                        reader.skipValue();
+                    } else {
+                        readData(reader, arena);
+                    }
+                }
                 case "shape" -> {
                     LongStream.Builder dimensions = LongStream.builder();
                     for (reader.beginArray(); reader.hasNext(); ) {
@@ -192,7 +212,8 @@ final class InferenceMessages {
                 }
                 case "parameters" -> {
                     for (reader.beginObject(); reader.hasNext(); ) {
-                        readField(reader.nextName().equals("binary_data_size") ? "binary_data_size" : "", reader);
+                        String parameter = reader.nextName();
+                        readField(parameter.equals("binary_data_size") ? parameter : "", reader, arena);
                     }
                     reader.endObject();
                 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import static com.dinvale.modelpool.runtime.BoundedJsonReader.MAX_TEXT_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -16,8 +17,8 @@ import java.nio.charset.CharacterCodingException;
 
 /** Tensor contents as JSON arrays, for programs without the binary tensor extension. */
 final class JsonElements {
-    /** A text passes through the heap several times. */
-    private static final int MAX_TEXT_BYTES = 2 << 20;
+    /** The heap has room for one long text, so request threads convert texts one at a time. */
+    private static final Object TEXT_LOCK = new Object();
 
     private JsonElements() {}
 
@@ -38,7 +39,11 @@ final class JsonElements {
                 case BF16 -> writeNumber(writer, tensor, Float.intBitsToFloat(data.getShort() << 16));
                 case FP32 -> writeNumber(writer, tensor, data.getFloat());
                 case FP64 -> writeNumber(writer, tensor, data.getDouble());
-                case BYTES -> writer.value(readText(tensor, data));
+                case BYTES -> {
+                    synchronized (TEXT_LOCK) {
+                        writer.value(readText(tensor, data));
+                    }
+                }
             }
         }
         writer.endArray();
@@ -75,10 +80,11 @@ final class JsonElements {
         NativeBuffer target = new NativeBuffer(arena);
         int depth = 0;
         do {
-            if (reader.peek() == JsonToken.BEGIN_ARRAY) {
+            JsonToken token = reader.peek();
+            if (token == JsonToken.BEGIN_ARRAY) {
                 reader.beginArray();
                 depth++;
-            } else if (reader.peek() == JsonToken.END_ARRAY) {
+            } else if (token == JsonToken.END_ARRAY) {
                 reader.endArray();
                 depth--;
             } else {
@@ -91,15 +97,17 @@ final class JsonElements {
     private static void readElement(JsonReader reader, DataType dataType, NativeBuffer target) throws IOException {
         switch (dataType) {
             case BOOL -> target.write(reader.nextBoolean() ? 1 : 0);
-            case FP16 -> target.appendBytes(Short.BYTES).putShort(Float.floatToFloat16((float) reader.nextDouble()));
+            case FP16 -> target.reserveBytes(Short.BYTES).putShort(Float.floatToFloat16((float) reader.nextDouble()));
             case BF16 -> throw new IOException("BF16 needs the extension binary_tensor_data");
-            case FP32 -> target.appendBytes(Float.BYTES).putFloat((float) reader.nextDouble());
-            case FP64 -> target.appendBytes(Double.BYTES).putDouble(reader.nextDouble());
+            case FP32 -> target.reserveBytes(Float.BYTES).putFloat((float) reader.nextDouble());
+            case FP64 -> target.reserveBytes(Double.BYTES).putDouble(reader.nextDouble());
             case BYTES -> {
-                byte[] text = reader.nextString().getBytes(UTF_8);
-                target.appendBytes(Integer.BYTES + text.length)
-                        .putInt(text.length)
-                        .put(text);
+                synchronized (TEXT_LOCK) {
+                    byte[] text = reader.nextString().getBytes(UTF_8);
+                    target.reserveBytes(Integer.BYTES + text.length)
+                            .putInt(text.length)
+                            .put(text);
+                }
             }
             default -> writeInteger(new BigInteger(reader.nextString()), dataType, target);
         }
@@ -111,7 +119,7 @@ final class JsonElements {
         if (value.bitLength() > (signed ? bitCount - 1 : bitCount) || (!signed && value.signum() < 0)) {
             throw new IOException("an element is outside the range of " + dataType);
         }
-        ByteBuffer element = target.appendBytes(dataType.getElementBytes());
+        ByteBuffer element = target.reserveBytes(dataType.getElementBytes());
         for (long bits = value.longValue(); element.hasRemaining(); bits >>= Byte.SIZE) {
             element.put((byte) bits);
         }

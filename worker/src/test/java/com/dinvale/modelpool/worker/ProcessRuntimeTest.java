@@ -112,6 +112,22 @@ class ProcessRuntimeTest {
     }
 
     @Test
+    void failsOnlyTheRequestWhoseJsonTextExceedsTheHeap() throws IOException {
+        loadProgram("");
+        ProcessHandle supervisor = worker.listProcesses().getFirst();
+
+        assertThat(sendCommand("head -c 14000000 /dev/zero | tr '\\0' x")
+                        .join()
+                        .message()
+                        .getCompleted()
+                        .getErrorMessage())
+                .contains("a JSON value has more than 2097152 bytes");
+
+        assertThat(runCommand("head -c 2097152 /dev/zero | tr '\\0' x")).hasSize(2 << 20);
+        assertThat(worker.listProcesses()).containsExactly(supervisor);
+    }
+
+    @Test
     void passesEveryDatatypeThroughAProgramThatOnlySpeaksJson() throws IOException {
         List<DataType> types = Stream.of(DataType.values())
                 .filter(type -> type != DataType.BF16)
