@@ -6,7 +6,6 @@ import os
 import select
 import socketserver
 import threading
-from http.server import BaseHTTPRequestHandler
 
 from PIL import Image, ImageStat
 
@@ -20,12 +19,17 @@ def compute_color(jpeg: bytes) -> list[float]:
     return list(ImageStat.Stat(Image.open(io.BytesIO(jpeg)).convert("RGB")).mean)
 
 
-class Handler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
+class Handler(socketserver.StreamRequestHandler):
+    """Reads the worker's HTTP directly, because http.server parses headers as email, which is slow."""
 
     def handle(self) -> None:
         threading.Thread(target=self.exit_on_cancellation, daemon=True).start()
-        super().handle()
+        while request_line := self.rfile.readline():
+            headers = dict(line.lower().split(b":", 1) for line in iter(self.rfile.readline, b"\r\n"))
+            if request_line.startswith(b"GET "):
+                self.send_json(200, METADATA)
+            else:
+                self.run_inference(int(headers[b"content-length"]), int(headers[b"inference-header-content-length"]))
 
     def exit_on_cancellation(self) -> None:
         """The worker cancels a request by closing its half of the connection."""
@@ -38,13 +42,10 @@ class Handler(BaseHTTPRequestHandler):
         body = json.dumps(value).encode()
         self.wfile.write(b"HTTP/1.1 %d \r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
 
-    def do_GET(self) -> None:
-        self.send_json(200, METADATA)
-
-    def do_POST(self) -> None:
+    def run_inference(self, body_bytes: int, json_bytes: int) -> None:
         # The worker has checked the input against METADATA. Its one element follows the JSON and a 4-byte length.
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        jpeg = body[int(self.headers["Inference-Header-Content-Length"]) + 4 :]
+        self.rfile.read(json_bytes + 4)
+        jpeg = self.rfile.read(body_bytes - json_bytes - 4)
         try:
             self.send_json(200, {"outputs": [{**OUTPUT, "data": compute_color(jpeg)}]})
         except OSError as error:

@@ -59,6 +59,13 @@ public final class ModelCommand {
             "-XX:Tier4CompileThreshold=1000000",
             "-XX:Tier4BackEdgeThreshold=100000000");
 
+    /**
+     * A program's supervisor runs most of its code once per request. With C2 that code would be interpreted for 200
+     * requests, and then profiled for 100,000. See journal/process-runtime.md.
+     */
+    private static final List<String> SUPERVISOR_OPTIONS =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:Tier3InvocationThreshold=2", "-XX:Tier0InvokeNotifyFreqLog=0");
+
     private final Path workingDirectory;
     private final int slotCount;
     private final List<String> extraOptions;
@@ -95,7 +102,7 @@ public final class ModelCommand {
         List<String> command = new ArrayList<>(listWrappers(runtime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JVM_OPTIONS);
-        command.addAll(memoryBytes < C2_MIN_MEMORY_BYTES ? C1_OPTIONS : C2_OPTIONS);
+        command.addAll(selectCompilerOptions(runtime, memoryBytes));
         if (cacheDirectory != null && Files.exists(getCacheFile(cacheDirectory))) {
             command.add("-XX:AOTCache=" + getCacheFile(cacheDirectory));
         }
@@ -117,6 +124,13 @@ public final class ModelCommand {
             builder.environment().put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
         }
         return builder;
+    }
+
+    private static List<String> selectCompilerOptions(ModelRuntime runtime, long memoryBytes) {
+        if (runtime == ModelRuntime.PROCESS) {
+            return SUPERVISOR_OPTIONS;
+        }
+        return memoryBytes < C2_MIN_MEMORY_BYTES ? C1_OPTIONS : C2_OPTIONS;
     }
 
     /**
