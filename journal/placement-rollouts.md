@@ -30,3 +30,20 @@ A failed fetch does not halt a rollout: an outage of the store says nothing abou
   and the batch size was derived from `reserve.replicas`, which is wrong when the slots need more replicas than that.
 - 2 of 3,000 seeds never finished: with fewer slots than replicas, all successors got no slot, so the old holders could not be released.
 - 2 of 3,000 seeds loaded forever: the canary of an idle model was demoted to standby, displaced by another canary, and loaded again.
+
+## Any change is a rollout
+
+A digest that rejected every request completed its rollout, because invalid replies were not counted. Omitting `runtime:` unloaded a serving model, because each worker drained on that change by itself.
+Now a replica's version is its digest, runtime and memory. The assignment names it, and the policy keeps the previous one, so that a new leader can restore it without a surviving replica.
+
+| Choice | Reason |
+|---|---|
+| Derived memory follows the replica's own artifact | With the largest approved one, `approve` and `revoke` would each reload every replica |
+| Signatures are compared | It needs no traffic. Going back to a version that served before is exempt, or `undo` would halt on an added output |
+| Errors halt at a log-likelihood ratio of 6.5 against the earlier ratio plus a tenth of the rest | The old limit, a tenth plus twice the earlier ratio, never halts once 45% of the requests are invalid anyway. Three errors in three requests still suffice without a baseline |
+| The soak lasts up to 15 s while a requested model's canary has had fewer than three requests | At one request a second, 3 s prove nothing |
+| A held canary is elastic | A pinned one would take exclusive slots that a lost reserve needs |
+| `rollout status --wait` loads an idle model | Nothing else shows whether it can load |
+
+A worker still holds one replica of a digest, so a change of only runtime or memory needs a worker without a pinned one, and is `blocked` otherwise.
+A signature omits optional inputs, so making a required input optional looks like its removal, and halts.

@@ -103,11 +103,14 @@ class PackingTest {
     @CsvSource({"first, second", "second, first"})
     void reserveEvictsFromTheModelThatCanSpareAReplica(String declining, String busy) {
         addGroup(20, 1, createModel("first", 0, 0), createModel("second", 0, 0));
-        pool.ratesByModel.put("first", 135.0);
-        pool.ratesByModel.put("second", 135.0);
+        // Each needs all of its ten replicas: the quota, and not the noise in the rate, sets the estimate.
+        for (String name : List.of("first", "second")) {
+            pool.updateModel(name, model -> model.setQuotaRate(140));
+            pool.ratesByModel.put(name, 300.0);
+        }
         pool.advanceSeconds(10);
-        pool.ratesByModel.put(declining, 10.0);
-        pool.advanceSeconds(4.5);
+        pool.updateModel(declining, model -> model.setQuotaRate(10));
+        pool.advanceSeconds(1);
         int busyCount = pool.listReady(busy).size();
         pool.addModels(createCritical("pinned", 3));
         pool.advanceSeconds(0.1);

@@ -1,0 +1,39 @@
+# One budget for loads
+
+## Problem
+
+Six throttles limited loads: two in the queue of assignments, the cold-start permits, the standby limit, the workers' start permits and the store's permits. They knew nothing of one another, and two gave wrong answers:
+
+- A cold start held its permit until it was ready, so eight loads that hung blocked every other on-demand load for 292 s.
+- With 1,200 models on 96 replicas, requests waited 5 s for a permit and then ended as `DEADLINE`.
+
+## Design
+
+What loads compete for on a machine is the CPU time of a process start. A worker reports when the process has started, and the leader admits one start or prefetch per CPU, in the order of planning.
+A load counts only those of its own rank or higher (critical, normal, standby, prefetch). Workers with different CPU sets are different machines.
+
+| Rejected, on paper | Why |
+|---|---|
+| Counting a load until it is ready | A surge needs 300 at once, and a hanging one holds its permit |
+| A rate of starts | It does not slow down with the machine |
+| Priorities in the workers' file locks | Nothing to test in virtual time, and the leader could not predict a wait |
+
+A load whose best worker lacks budget waits for it; taking the next worker would make a pinned replica's packing depend on timing.
+
+## Serve or refuse at once
+
+Virtual time (`ColdStartTest`): 1,200 models on 96 replicas, 150 requests/s, popularity redrawn every 15 s, a deadline of 10 s. The table counts requests that waited and then got no result, of about 8,900.
+
+| Queue of models without a replica | Short of room (40 starts/s) | Short of CPU (5 starts/s) |
+|---|---|---|
+| Busier first; a model leaves the queue when its estimated wait is too long | 63 | 281 |
+| Busier first; an admitted model stays as long as it can | 106 | 196 |
+| In order of arrival; admitted if the wait is within a quarter of its slack (half for a repeated request) | 0 | 11 |
+
+Success stayed at 64 to 71%, so a queue only decides who waits in vain. Anything that lets a newcomer pass starves those that were promised a load.
+
+That order then failed `long-tail` in virtual time, at 60 starts/s: the small models' success was 93%, against 99.96% before the budget. After a reshuffle, the hottest model got the one or two free permits, and then
+waited behind every single request for its other ten replicas. Now a model passes the queue if it lacks slots for 4 requests/s or more: 99.97% (one seed). Without that rule, `ColdStartTest` serves 11% of such a model's requests.
+The scenario now takes about 3,700 loads, where it took 2,780; I did not find which of the removed heuristics or new rules accounts for that.
+
+The budget has not been compared with the start permits on 400 real processes.
