@@ -24,15 +24,50 @@ divided among its requests; so a gateway cannot tell a starved program from a sl
 
 ## Cost per request
 
-`benchmarks/worker/process_overhead.py` compares the worker's service time for `examples/process` with a direct call of its function. Means of 300
-sequential requests, in two runs on four CPUs of a 32-core machine whose other cores were overloaded; the largest input ran in one. The goal was 1 ms.
+The goal is 1 ms above a direct call. `benchmarks/worker/process_overhead.py` compares the worker's service time for `examples/process` with a direct
+call of its function. Each cell is the median and range of three means, of 300 sequential requests (100 at 130 KB, 30 at 810 KB). The three versions
+ran at the same time and rotated over three sets of four CPUs, on a 32-core virtual machine with a load average of 60. An idle machine was not measured.
 
-| Input | Direct, ms | Added by the pool, ms |
-|---|---|---|
-| 1 KB, requests 1 to 300 | 0.52 to 0.54 | 3.2 |
-| 1 KB, after 900 requests | 0.41 to 0.56 | 1.2 to 1.8 |
-| 130 KB | 3.9 to 7.5 | 1.8 to 2.5 |
-| 810 KB | 38 to 43 | 1.0 to 3.3 |
+| Input | Direct, ms | Added before, ms | With the new supervisor | And without `http.server` |
+|---|---|---|---|---|
+| 1 KB, requests 1 to 300 | 0.4 to 0.5 | 2.8 (2.2 to 3.1) | 1.9 (1.7 to 1.9) | 1.6 (1.1 to 1.6) |
+| 1 KB, requests 301 to 600 | 0.4 to 0.5 | 2.2 (1.6 to 2.2) | 1.4 (1.0 to 1.5) | 1.1 (0.9 to 1.4) |
+| 1 KB, requests 901 to 1,200 | 0.3 to 0.5 | 1.6 (0.9 to 1.6) | 0.8 (0.7 to 1.2) | 0.8 (0.8 to 1.0) |
+| 130 KB | 5.7 to 7.1 | 2.4 (2.2 to 2.6) | 2.4 (2.0 to 2.6) | 2.1 (2.1 to 2.1) |
+| 810 KB | 31 to 41 | 4.5 (1.5 to 6.2) | 1.4 (1.4 to 4.0) | 3.0 (0.7 to 4.9) |
 
-The goal is missed. Per warm request of 1 KB, the supervisor's thread used 0.7 to 0.8 ms of CPU time, and Python's `http.server` and JSON about 0.45 ms
-beyond the function; four wake-ups are the rest. Those CPU times are from a third run, on shared CPUs. An idle machine was not measured.
+The goal is met for small inputs after about 900 requests, and missed otherwise. At 810 KB the function's own variation exceeds the differences.
+
+- Early requests: the benchmark's worker is new too, and uses 2.8 ms of CPU time for each of its first 300 requests against 0.55 ms later. The
+  supervisor's thread uses 0.6 ms against 0.33 ms. A new replica on a warm worker was not measured.
+- Large inputs cross two sockets. The supervisor's thread uses 0.74 ms at 130 KB and 1.2 ms at 810 KB, down from 1.1 and 1.7 ms. Shared memory would
+  avoid the copies, but a stock server cannot use it.
+
+### Where the supervisor's time went
+
+A request reads nothing in `/proc`, and in `perf` the affinity call and the check for changed files take 1% each. Two thirds of the samples were in
+Java code. Most methods run once per request, so they were interpreted for 200 requests, and then kept C1's profiling counters until C2's threshold of
+100,000 calls. With the options below the profile is flat: 38% is in the kernel, and no Java method has more than 1%.
+
+CPU time of the request thread in ms, from single runs on shared CPUs. The last column is a JSON-only program that echoes 150,528 floats.
+
+| Version | Requests 1 to 300 | Requests 601 to 900 | Large JSON |
+|---|---|---|---|
+| Before | 1.8 | 0.91 | 150 to 170 |
+| One pass over the response, buffered JSON writer | 1.8 | 0.95 | 145 |
+| That, and C1 after 2 calls | 1.0 | 0.83 | 150 |
+| That, and C1 without C2, at the default threshold | 1.6 | 0.59 | not measured |
+| That, and both (chosen) | 0.64 | 0.55 | 200 to 245 |
+| Rejected: C1 after 2 calls, C2 with the `C1Profile*` options off | 0.75 | 0.59 | 205 |
+| Rejected: C1 after 2 calls, C2 after 200 | 1.05 | 0.47 | 110 to 130 |
+
+The last costs over 3 s of compilation and 18 MiB. The chosen options have two costs: a load takes 0.5 s more CPU time on the compiler's thread and
+3 MiB, and large JSON tensors take about a third longer in the supervisor. Those need the binary extension in any case. Gson was a wrong guess: the
+changes to the JSON code gained nothing measurable on small messages.
+
+In the example, `http.server` parsed the headers with the `email` package. Splitting the lines directly saves Python about 0.2 ms of CPU time.
+
+## Long JSON texts
+
+Gson copies a value to the heap, and an exhausted heap ends the supervisor with all its requests. `BoundedJsonReader` fails the one request after
+2 MiB of a value, and texts are converted under a lock, so the number of slots does not multiply the heap that they need.
