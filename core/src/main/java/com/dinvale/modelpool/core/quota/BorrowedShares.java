@@ -91,9 +91,7 @@ final class BorrowedShares {
         updateShare(nowNanos);
         bucket.addTokens(Math.min(offer.getTokens(), share.getBurst() * Math.max(0, addedShare)), nowNanos);
         if (coversEscrow && offer.getNeedsAck()) {
-            sendAck(
-                    lender,
-                    ShareReceipt.newBuilder().setOfferId(offer.getOfferId()).setTokens(returnedTokens));
+            sendAck(lender, ShareAck.newBuilder().setOfferId(offer.getOfferId()).setTokens(returnedTokens));
         }
     }
 
@@ -109,7 +107,7 @@ final class BorrowedShares {
         unitsByLender.forEach((lender, units) -> {
             double tokens = tokensPerShare * computeShare(lender, units);
             bucket.addTokens(-tokens, nowNanos);
-            sendAck(lender, ShareReceipt.newBuilder().setClosed(true).setTokens(tokens));
+            sendAck(lender, ShareAck.newBuilder().setClosed(true).setTokens(tokens));
         });
         unitsByLender.clear();
         updateShare(nowNanos);
@@ -123,7 +121,7 @@ final class BorrowedShares {
         return lender.share * units / ShareLoan.WHOLE_UNITS;
     }
 
-    private void sendAck(PeerSession lender, ShareReceipt.Builder ack) {
-        share.sendEntry(lender, QuotaEntry.newBuilder().setShareReceipt(ack.setAggregateId(request.getAggregateId())));
+    private void sendAck(PeerSession lender, ShareAck.Builder ack) {
+        share.sendEntry(lender, QuotaEntry.newBuilder().setShareAck(ack.setAggregateId(request.getAggregateId())));
     }
 }

@@ -4,7 +4,7 @@ import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
-import com.dinvale.modelpool.api.proto.ShareReceipt;
+import com.dinvale.modelpool.api.proto.ShareAck;
 import com.dinvale.modelpool.api.proto.ShareRequest;
 import com.dinvale.modelpool.api.proto.ShareTransfer;
 import com.dinvale.modelpool.api.proto.TokenReply;
@@ -262,7 +262,7 @@ final class QuotaProtocol {
             case NOMINATION -> startAggregate(nowNanos);
             case SHARE_REQUEST -> onShareRequest(peer, entry.getShareRequest(), nowNanos);
             case SHARE_OFFER -> onShareOffer(peer, entry.getShareOffer(), nowNanos);
-            case SHARE_RECEIPT -> onShareReceipt(peer, entry.getShareReceipt(), nowNanos);
+            case SHARE_ACK -> onShareAck(peer, entry.getShareAck(), nowNanos);
             case TOKEN_REQUEST -> onTokenRequest(peer, entry.getTokenRequest(), nowNanos);
             case TOKEN_REPLY -> onTokenReply(peer, entry.getTokenReply(), nowNanos);
             case BODY_NOT_SET -> {}
@@ -292,12 +292,12 @@ final class QuotaProtocol {
         if (aggregate != null && aggregate.getLoans().getRequest().getAggregateId() == offer.getAggregateId()) {
             aggregate.onOffer(peer, offer, nowNanos);
         } else {
-            ShareReceipt.Builder ack = ShareReceipt.newBuilder().setAggregateId(offer.getAggregateId());
-            share.sendEntry(peer, QuotaEntry.newBuilder().setShareReceipt(ack.setClosed(true)));
+            ShareAck.Builder ack = ShareAck.newBuilder().setAggregateId(offer.getAggregateId());
+            share.sendEntry(peer, QuotaEntry.newBuilder().setShareAck(ack.setClosed(true)));
         }
     }
 
-    private void onShareReceipt(PeerSession peer, ShareReceipt ack, long nowNanos) {
+    private void onShareAck(PeerSession peer, ShareAck ack, long nowNanos) {
         if (loan != null && loan.belongsTo(peer, ack.getAggregateId())) {
             loan.onAck(ack, nowNanos);
             if (ack.getClosed()) {

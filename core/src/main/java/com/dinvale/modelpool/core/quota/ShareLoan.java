@@ -66,7 +66,7 @@ final class ShareLoan {
         offerUnits(computeUnits(nowNanos), firstAnswer, nowNanos);
     }
 
-    void onAck(ShareReceipt ack, long nowNanos) {
+    void onAck(ShareAck ack, long nowNanos) {
         if (ack.getClosed() || ack.getOfferId() == offerId) {
             int returnedUnits = lentUnits - (ack.getClosed() ? 0 : offeredUnits);
             setLentUnits(lentUnits - returnedUnits, nowNanos);
