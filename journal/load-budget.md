@@ -9,7 +9,7 @@ Six throttles limited loads: two in the queue of assignments, the cold-start per
 
 ## Design
 
-What loads compete for on a machine is the CPU time of a process start. A worker reports when the process has started, and the leader admits one start or prefetch per CPU, in the order of planning.
+What loads compete for on a machine is the CPU time of a process start. A worker reports when the process has started, and the leader admits one start, or eight prefetches, per CPU, in the order of planning.
 A load counts only those of its own rank or higher (critical, normal, standby, prefetch). Workers with different CPU sets are different machines.
 
 | Rejected, on paper | Why |
@@ -35,5 +35,8 @@ Success stayed at 64 to 71%, so a queue only decides who waits in vain. Anything
 That order then failed `long-tail` in virtual time, at 60 starts/s: the small models' success was 93%, against 99.96% before the budget. After a reshuffle, the hottest model got the one or two free permits, and then
 waited behind every single request for its other ten replicas. Now a model passes the queue if it lacks slots for 4 requests/s or more: 99.97% (one seed). Without that rule, `ColdStartTest` serves 11% of such a model's requests.
 The scenario now takes about 3,700 loads, where it took 2,780; I did not find which of the removed heuristics or new rules accounts for that.
+
+A prefetch first counted as a whole start. In the dense tier, 400 workers then prefetched only 15 to 28 MiB/s, and 2.1 to 3.3 GiB were pending when the warm-up ended.
+Eight per CPU follows from that by arithmetic (about 5 GiB in 40 s), not from a run.
 
 The budget has not been compared with the start permits on 400 real processes.

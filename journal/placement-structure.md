@@ -18,8 +18,8 @@ A held canary is a second model of the same name without a reserve, so the rules
 
 | `core/placement` | 44d2798 | Now |
 |---|---|---|
-| Lines; without imports, comments and blank lines | 3,994; 3,054 | 5,898; 4,238 |
-| Named thresholds; inline literals other than 0 and 1 | 85; 88 | 75, of which 57 in `PlacementThresholds`; 44 |
+| Lines; without imports, comments and blank lines | 3,994; 3,054 | About 5,900; 4,250 |
+| Named thresholds; inline literals other than 0 and 1 | 85; 88 | 76, of which 58 in `PlacementThresholds`; 44 |
 | Mutable package-visible fields | 62 | 0 |
 | Classes in a cycle | 7 | 0 |
 | The simulator's line coverage | 77% | 97% (69 placement runs, at 1ca5113) |

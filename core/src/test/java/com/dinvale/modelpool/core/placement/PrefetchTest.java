@@ -104,16 +104,16 @@ class PrefetchTest {
     }
 
     @Test
-    void machineRunsOnePrefetchPerCpuAndLoadsDoNotWaitForThem() {
+    void machineRunsEightPrefetchesPerCpuAndLoadsDoNotWaitForThem() {
         pool.addWorkers(
                 40,
-                SPEC.toBuilder().setMachineId("shared").setMachineCpuCount(4).build());
+                SPEC.toBuilder().setMachineId("shared").setMachineCpuCount(1).build());
         pool.addModels(
                 createModel("model", 2048, 100),
                 createModel("cold", 8, 1).setReserveReplicas(0).setPrefetchDisabled(true));
         pool.advanceUntil(() -> pool.prefetchCount > 10);
         assertThat(pool.prefetchCount + 1 - pool.getCachingWorkers("model.0").size())
-                .isLessThanOrEqualTo(4);
+                .isBetween(2, 8);
 
         int loadCount = pool.loadCount;
         pool.planner.requestReplica("cold");

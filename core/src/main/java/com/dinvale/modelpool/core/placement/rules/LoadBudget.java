@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The one limit on loads: a machine runs one process start or prefetch per CPU. A load counts only those of its own or
+ * The one limit on loads: a machine runs one process start, or a few prefetches, per CPU. A load counts only those of its own or
  * a higher rank, so it never waits for a lower one. A process that has started no longer counts, however long its model
  * takes to load.
  */
@@ -47,7 +47,7 @@ final class LoadBudget {
             if (Rank.of(replica.getModel(), replica.getReplicaClass()).compareTo(rank) >= 0
                     && replica.getWorker().isSchedulable()
                     && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos()) {
-                chargeLoad(replica.getWorker());
+                addUnits(replica.getWorker(), LOADS.prefetchesPerStart());
             }
         }
         for (Occupancy occupancy : rank == Rank.PREFETCH ? state.getOccupancies() : List.<Occupancy>of()) {
@@ -66,7 +66,7 @@ final class LoadBudget {
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads. */
     boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
-        return countsByMachine.getOrDefault(worker.getMachineId(), 0) < worker.getMachineBudget()
+        return countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
                 && (rank.compareTo(Rank.NORMAL) >= 0
                         || !(chargedWorkers.contains(worker)
                                 || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));
@@ -77,8 +77,17 @@ final class LoadBudget {
     }
 
     void chargeLoad(WorkerState worker) {
+        addUnits(worker, rank == Rank.PREFETCH ? 1 : LOADS.prefetchesPerStart());
+    }
+
+    /** A unit is the CPU time of one prefetch. */
+    private void addUnits(WorkerState worker, int unitCount) {
         chargedWorkers.add(worker);
-        int count = countsByMachine.merge(worker.getMachineId(), 1, Integer::sum);
-        fullMachineCount += count == worker.getMachineBudget() ? 1 : 0;
+        int count = countsByMachine.merge(worker.getMachineId(), unitCount, Integer::sum);
+        fullMachineCount += count >= getLimit(worker) && count - unitCount < getLimit(worker) ? 1 : 0;
+    }
+
+    private static int getLimit(WorkerState worker) {
+        return worker.getMachineBudget() * LOADS.prefetchesPerStart();
     }
 }

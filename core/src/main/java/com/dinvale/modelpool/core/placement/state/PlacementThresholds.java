@@ -41,7 +41,8 @@ public final class PlacementThresholds {
             /* failureExpiryNanos= */ 60 * SECOND,
             /* failureCount= */ 3,
             /* startTimeoutNanos= */ 10 * SECOND,
-            /* prefetchRetryNanos= */ 300 * SECOND);
+            /* prefetchRetryNanos= */ 300 * SECOND,
+            /* prefetchesPerStart= */ 8);
     public static final Residency RESIDENCY = new Residency(
             /* minResidencyNanos= */ 5 * SECOND,
             /* hysteresis= */ 2,
@@ -141,6 +142,7 @@ public final class PlacementThresholds {
      * @param failureCount fewer failures than this may be chance
      * @param startTimeoutNanos a start or prefetch without a sign of progress no longer counts against the budget
      * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
+     * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
      */
     public record Loads(
             long roundNanos,
@@ -152,7 +154,8 @@ public final class PlacementThresholds {
             long failureExpiryNanos,
             int failureCount,
             long startTimeoutNanos,
-            long prefetchRetryNanos) {}
+            long prefetchRetryNanos,
+            int prefetchesPerStart) {}
 
     /**
      * When a replica yields to another.
