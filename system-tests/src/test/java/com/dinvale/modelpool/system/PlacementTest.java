@@ -297,11 +297,9 @@ class PlacementTest {
         HttpResponse<String> first = cluster.sendInference(GATEWAY, "cold", "input");
         assertThat(first.statusCode()).isIn(429, 504);
         assertThat(first.body()).contains("no worker has room");
-        TestCluster.waitUntil("an immediate refusal", () -> {
-            HttpResponse<String> refused = cluster.sendInference(GATEWAY, "cold", "input");
-            assertThat(refused.body()).contains("no worker has room");
-            return refused.statusCode() == 429;
-        });
+        HttpResponse<String> refused = cluster.sendInference(GATEWAY, "cold", "input");
+        assertThat(refused.statusCode()).isEqualTo(429);
+        assertThat(refused.body()).contains("no worker has room");
     }
 
     @Test
