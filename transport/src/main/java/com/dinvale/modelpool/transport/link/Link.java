@@ -36,8 +36,11 @@ public final class Link<S extends MessageLite> {
     /** On a payload link nothing overtakes, so a fragment only bounds the time before the loop serves other links. */
     private static final int PAYLOAD_LINK_FRAGMENT_BYTES = 256 << 10;
 
-    /** A message that waits for its turn, or is partly sent. */
-    private record QueuedBody(MessageLite message, ByteBuf body) {}
+    /**
+     * A message that waits for its turn, or is partly sent. {@code body} is a view of the memory of {@code owner} without
+     * nested composite buffers, whose traversal costs the product of their component counts.
+     */
+    private record QueuedBody(MessageLite message, ByteBuf body, ByteBuf owner) {}
 
     private final Channel channel;
     private final @Nullable Priority payloadPriority;
@@ -84,8 +87,8 @@ public final class Link<S extends MessageLite> {
                     .ioBuffer(Integer.BYTES + header.length)
                     .writeInt(header.length)
                     .writeBytes(header);
-            largeBodies.add(new QueuedBody(
-                    message, channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload)));
+            ByteBuf owner = channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload);
+            largeBodies.add(new QueuedBody(message, Unpooled.wrappedBuffer(owner.nioBuffers()), owner));
             largeBodyBytes += bodyBytes;
         } else {
             ByteBuf frame = startFrame(channel.alloc(), bodyBytes)
@@ -109,7 +112,7 @@ public final class Link<S extends MessageLite> {
             if (queued.body().readerIndex() == 0 && queued.message().equals(message)) {
                 bodies.remove();
                 largeBodyBytes -= queued.body().readableBytes();
-                queued.body().release();
+                queued.owner().release();
                 writeMessage(substitute, Unpooled.EMPTY_BUFFER);
                 return;
             }
@@ -173,7 +176,7 @@ public final class Link<S extends MessageLite> {
 
     void discardWrites() {
         closing = true;
-        largeBodies.forEach(queued -> queued.body().release());
+        largeBodies.forEach(queued -> queued.owner().release());
         largeBodies.clear();
         largeBodyBytes = 0;
     }
@@ -196,13 +199,16 @@ public final class Link<S extends MessageLite> {
                     .ioBuffer(FRAME_PREFIX_BYTES)
                     .writeInt(fragmentBytes)
                     .writeByte(fragmentBytes < body.readableBytes() ? FRAGMENT : LAST_FRAGMENT);
-            ByteBuf fragment = body.readRetainedSlice(fragmentBytes);
+            // The TLS handler would traverse all components of body for each record of a slice.
+            ByteBuf fragment =
+                    Unpooled.wrappedBuffer(body.readSlice(fragmentBytes).nioBuffers());
+            ByteBuf owner = largeBodies.element().owner().retain();
             largeBodyBytes -= fragmentBytes;
             if (!body.isReadable()) {
-                largeBodies.remove().body().release();
+                largeBodies.remove().owner().release();
             }
             channel.write(prefix, channel.voidPromise());
-            channel.write(fragment, channel.voidPromise());
+            channel.write(fragment).addListener(written -> owner.release());
         }
         channel.flush();
         if (!largeBodies.isEmpty() && channel.isWritable() && !flushScheduled) {

@@ -19,7 +19,9 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +69,37 @@ class LinkTest {
         });
         assertThat(server.received.take()).containsExactly(createMessage(2), new byte[] {7});
         assertThat(server.received.take()).containsExactly(createMessage(1), large);
+    }
+
+    @Test
+    void tlsSendsManySlicesOfOneBodyWithLinearWorkAndReleasesThem() throws Exception {
+        Link<GatewayMessage> link = dial(
+                        issue("authority", NodeRole.GATEWAY, "client"),
+                        listen(issue("authority", NodeRole.WORKER, "server")))
+                .opened
+                .get();
+        int sliceCount = 1000;
+        int sliceBytes = 2001;
+        byte[] expected = new byte[sliceCount * sliceBytes];
+        new Random(1).nextBytes(expected);
+        AtomicInteger traversalCount = new AtomicInteger();
+        CompositeByteBuf body = new CompositeByteBuf(ByteBufAllocator.DEFAULT, true, Integer.MAX_VALUE) {
+            @Override
+            public int nioBufferCount() {
+                traversalCount.incrementAndGet();
+                return super.nioBufferCount();
+            }
+        };
+        body.writeBytes(expected);
+        CompositeByteBuf payload = ByteBufAllocator.DEFAULT.compositeDirectBuffer(Integer.MAX_VALUE);
+        while (body.isReadable()) {
+            payload.addComponent(true, body.readRetainedSlice(sliceBytes));
+        }
+        body.release();
+        loop.execute(() -> link.send(createMessage(1), payload));
+        assertThat(server.received.take()).containsExactly(createMessage(1), expected);
+        assertThat(traversalCount).hasValueLessThan(3 * sliceCount);
+        assertThat(loop.callAndWait(body::refCnt)).isZero();
     }
 
     @Test

@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +67,16 @@ final class InputBatch implements AutoCloseable {
     /** Returns the batch with the encoded {@code outputNames}, which the caller must release. */
     ByteBuf assemble(byte[] outputNames) {
         if (batchBytes > Limits.INLINE_BYTES && batchBytes > bodyBytes / 2) {
+            // One heap component would make the TLS handler copy the whole batch to direct memory.
             CompositeByteBuf batch = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
-            batch.addComponent(true, Unpooled.buffer(Integer.BYTES).writeIntLE(entries.size()));
+            batch.addComponent(true, allocator.directBuffer(Integer.BYTES).writeIntLE(entries.size()));
             for (Entry entry : entries) {
                 batch.addComponents(
                         true,
-                        Unpooled.wrappedBuffer(entry.header()),
+                        copyToDirectBuffer(entry.header()),
                         entry.source().retainedSlice(entry.index(), entry.length()));
             }
-            return batch.addComponent(true, Unpooled.wrappedBuffer(outputNames));
+            return batch.addComponent(true, copyToDirectBuffer(outputNames));
         }
         ByteBuf batch =
                 allocator.directBuffer((int) batchBytes + outputNames.length).writeIntLE(entries.size());
@@ -84,6 +84,10 @@ final class InputBatch implements AutoCloseable {
             batch.writeBytes(entry.header()).writeBytes(entry.source(), entry.index(), entry.length());
         }
         return batch.writeBytes(outputNames);
+    }
+
+    private ByteBuf copyToDirectBuffer(byte[] bytes) {
+        return allocator.directBuffer(bytes.length).writeBytes(bytes);
     }
 
     @Override

@@ -78,6 +78,7 @@ class CodecPropertiesTest {
         try {
             codec.readHead(body);
             batch = codec.decodeInputs(body, allocator);
+            assertThat(batch.isDirect()).as("the batch has no heap component").isTrue();
             return ByteBufUtil.getBytes(batch);
         } finally {
             batch.release();
