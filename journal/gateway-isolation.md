@@ -73,7 +73,51 @@ relayed 1,594 gRPC and 1,819 REST requests a second against 1,283 to 1,807 and 1
 On one CPU the compilers and the background warm-up take 30 to 40% for the first minute (1,101/s, later 1,807/s).
 
 On four CPUs the first run reached 2,600 to 3,300/s with only 2.3 of them busy (HAProxy: 8,400 to 9,300). Its six workers
-hash every payload, and are the suspected limit.
+hash every payload, and are the suspected limit. On a busy machine a request costs 2.2 to 2.3 ms of CPU in the model process and
+0.45 to 0.5 ms in the worker, so 9,000/s would need 25 CPUs behind the gateway. The four-CPU run was not repeated.
+
+### A second profile, by call stack
+
+`perf record -g` with `-XX:+PreserveFramePointer`, one busy CPU, after compilation:
+
+| Share of the gateway's CPU time, % | gRPC | REST |
+|---|---|---|
+| Kernel | 43 | 47 |
+| Of which `finish_task_switch`; the gRPC load had 3.6 context switches per request | 10 | 12 |
+| BoringSSL, and `memmove`, mostly on its behalf | 15 | 16 |
+| Copy into the body | 2.6 | 3.7 |
+| Copies in the HTTP/2 decoder's cumulation buffer | 5.2 | |
+| Copy before encryption, now removed | 3.9 | 4.6 |
+
+The batch's headers were heap buffers. That made the whole composite buffer non-direct, and `SslHandler` copied each record.
+
+`SslHandler` also calls `nioBufferCount` for each record, and a slice answers by traversing the whole buffer that it was
+taken from. Each tensor is a slice of the body, so a request cost records × tensors × chunks, on a loop that other models
+share. `Link` now takes the memory regions once, and writes each fragment as a flat buffer. Flattening only the fragments
+still traversed the nested buffer once for each.
+
+| Gateway's CPU time, TLS, busy, both builds at the same time, three runs | Before | After |
+|---|---|---|
+| 30 MB in 1,000 tensors, REST, ms | 5,070; 6,170; 7,940 (deadline missed) | 60; 80; 80 |
+| 8 MB in 1,000 tensors, ms | 495; 610; 805 | 35; 40; 70 |
+| 60 MB in one tensor, ms | 173; 190; 200 | 120; 127; 153 |
+| 200 KB, the JVM's copy routines, % of samples, REST | 8.0; 8.8; 8.5 | 3.4; 4.3; 4.1 |
+| The same, gRPC | 11.7; 11.7; 11.9 | 6.5; 7.4; 8.3 |
+| 200 KB, µs, REST | 552; 553; 555 | 519; 530; 724 |
+| The same, gRPC | 555; 591; 592 | 533; 647; 801 |
+
+The requests with 1,000 tensors ended with a 4xx status after the change. The totals for 200 KB show no gain: the noise
+exceeds it, and the newer process had run for only a minute. Three minutes after its start, with less load on the machine, it
+alternated with HAProxy on the same CPU: 340 to 348 µs per gRPC request against 355 to 386, and 341 to 380 per REST request
+against 330 to 367. The older build was not in that series, so it does not show that this change closed the gap.
+
+Two changes made no difference above the noise, and were dropped: compacting the HTTP/2 cumulation buffer before it grows,
+and a write high-water mark of 256 KiB on payload links. `SslHandler` encrypts only that far ahead of the socket, so the
+latter should save system calls, but each stalled link would hold more memory outside the budget.
+
+Next: repeat the comparison on a quiet machine with `relay.py --warm-up 120`, and on four CPUs with a model that does not hash.
+Compilation is the largest remaining cost: 30 s after its start on one CPU, the gateway took 1,300 to 1,500 µs per request.
+The cost of REST refusals (below) has not been profiled.
 
 ## Results
 
