@@ -130,3 +130,10 @@ waited for a CPU 10 to 17% of the time; B's stayed at 44 ms.
 A fixed rate fits one network only, and a CPU share does not protect a slow link. A prefetch therefore keeps one request in flight, and pauses for twice the time that it took. On the hosts above,
 512 MiB took 49 s, from seeds that were protected. When a load joins, the fetch keeps its chunks and asks for new sources, which learn its priority from the new subscription.
 Passing the priority upstream would have turned a whole swarm of prefetches into full-speed transfers for one load. Prefetches and loads form separate swarms instead.
+
+## A budget that overhead could exhaust
+
+`fullyReservedSeedServesWhenTheStoreIsDownOrCorrupt` took 71 s in one run and had not ended after 4.5 minutes in another. A trace
+showed the seed's credit at its floor for 12 s in a row: with the store down, its transfer thread used about 2.5% of a CPU without
+sending a chunk, and its share was 2%. Not charging the time spent waiting was rejected, because a download does most of its work
+then. Now a thread whose transfers got less than half of the least share in 2.5 s is credited the rest.

@@ -17,12 +17,19 @@ public final class CpuBudget {
     /** The share may rise during a wait. */
     private static final long MAX_WAIT_NANOS = 100_000_000;
 
+    /** The time in which the least share earns one burst. */
+    private static final long PROGRESS_PERIOD_NANOS = (long) (BURST_NANOS / MIN_SHARE);
+
     private final LongSupplier threadCpuNanos;
     private volatile double share = 1;
     private boolean metering;
     private long sampleNanos;
     private long sampleCpuNanos;
     private double creditNanos;
+    private long periodStartNanos;
+
+    /** The CPU time in this period that followed a permission to continue. */
+    private long permittedCpuNanos;
 
     public CpuBudget(LongSupplier threadCpuNanos) {
         this.threadCpuNanos = threadCpuNanos;
@@ -46,8 +53,18 @@ public final class CpuBudget {
         }
         long cpuNanos = threadCpuNanos.getAsLong();
         if (metering) {
+            permittedCpuNanos += creditNanos >= 0 ? cpuNanos - sampleCpuNanos : 0;
             double earnedNanos = currentShare * (nowNanos - sampleNanos) - (cpuNanos - sampleCpuNanos);
             creditNanos = Math.clamp(creditNanos + earnedNanos, -BURST_NANOS, BURST_NANOS);
+        }
+        if (!metering || nowNanos - periodStartNanos >= PROGRESS_PERIOD_NANOS) {
+            // Timers and connections are charged too, and may alone exceed a small share. Transfers must still
+            // progress.
+            if (metering && creditNanos < 0 && permittedCpuNanos < BURST_NANOS / 2) {
+                creditNanos = (double) (BURST_NANOS - permittedCpuNanos);
+            }
+            periodStartNanos = nowNanos;
+            permittedCpuNanos = 0;
         }
         metering = true;
         sampleNanos = nowNanos;

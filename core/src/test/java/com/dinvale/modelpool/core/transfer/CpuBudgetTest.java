@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +24,20 @@ class CpuBudgetTest {
             nowNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : waitNanos;
         }
         assertThat((double) cpuNanos / nowNanos).isCloseTo(expectedShare, withinPercentage(2));
+    }
+
+    @Test
+    void transfersProgressAlthoughOverheadExceedsTheShare() {
+        CpuBudget budget = new CpuBudget(() -> cpuNanos);
+        budget.setShare(0);
+        long nowNanos = 0;
+        long transferNanos = 0;
+        while (nowNanos < 60_000_000_000L) {
+            long waitNanos = budget.getWaitNanos(FetchPriority.BULK, nowNanos);
+            transferNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : 0;
+            cpuNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : waitNanos / 20;
+            nowNanos += waitNanos == 0 ? CHUNK_CPU_NANOS : waitNanos;
+        }
+        assertThat((double) transferNanos / nowNanos).isBetween(CpuBudget.MIN_SHARE / 3, 1.1 * CpuBudget.MIN_SHARE);
     }
 }
