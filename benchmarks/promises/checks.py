@@ -226,6 +226,10 @@ def check_reserves(history: History) -> Verdict:
             continue  # A new leader has not heard from every worker yet.
         sample_count += 1
         faulty_workers = {fault.subject for fault in history.find_faults("worker", sample.start - 10, sample.end)}
+        # After a reset of its link, the status lists a worker as live again only with its first report.
+        faulty_workers |= {
+            p.subject for p in history.phases if p.kind == "reset" and p.overlaps(sample.start, sample.end)
+        }
         is_revoking = any(c.kind == "revoke" and c.start < sample.end < c.acknowledged + 10 for c in history.changes)
         for name, reserved_count in history.reserved_replicas.items():
             ready_count = sum(key.startswith(f"{name} ") for key in sample.values)

@@ -18,6 +18,8 @@ from history import Change, History, Interval, Sample
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 RECOVERY_TIMEOUT_SECONDS = 90
+# The leader counts a worker as lost this long after its link has closed.
+RECONNECTION_SECONDS = 0.1
 Pool = dict[str, dict[str, Any]]
 
 
@@ -146,8 +148,11 @@ class Cluster:
     def reset_leader_link(self, node: str) -> None:
         """Aborts the node's TCP connections to the leader. Needs a kernel with CONFIG_INET_DIAG_DESTROY."""
         host = self.nodes[self.leader]["http"].split(":")[0]
+        start = time.monotonic()
         if not self.run_in_namespace(node, "ss", "-HtK", "state", "established", "dst", host):
             raise RuntimeError(f"ss closed no connection from {node} to {self.leader}")
+        # Not a fault, which would excuse the node for seconds.
+        self.history.phases.append(Interval("reset", node, start, time.monotonic() + RECONNECTION_SECONDS))
 
     def has_exited(self, node: str) -> bool:
         try:
