@@ -10,7 +10,10 @@ sudo benchmarks/promises/run.py /tmp/check --seed 21 --gateways 6   # about 7 mi
 benchmarks/promises/mutate.py /tmp/check                            # tests the checks on that history
 sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
 sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 minutes
+sudo benchmarks/promises/deployed.py /tmp/deployed                  # about 3 minutes; needs tritonclient, onnx, Pillow
 ```
+
+[Release 0.3.0](#release-030) has the newest runs and findings.
 
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
 (finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
@@ -272,3 +275,80 @@ service times, so one-off scripts checked the probes, and gave findings 25 and 2
 A probe must also pass through a process whose CPUs are all busy. In one run of each version on real processes, two workers had two exclusive slots and two CPUs each.
 Four closed-loop clients used a patched `burn` model, in which 15% of the inputs took 120 ms and the rest 30 ms. c3a1178 hedged 17 of about 2,200 requests in the first 25 s, against 11
 with f47c951's routing. Neither hedged or ejected anything in the next 30 s (2,700 requests).
+
+## Release 0.3.0
+
+`deployed.py` is model-written from `docs/`, by an author of none of the implementation. Six workers with two slots and three gateways use TLS. tritonclient sends
+120 requests/s with keys: three quarters through `modelpool proxy`, half over gRPC. Payloads are log-normal up to 8 MB. The bulk models (synthetic, ONNX and
+`examples/process`) are preempted by a standard one, and 15% of their calls have a client timeout of at most 150 ms. Gateways and workers are each paused, killed,
+isolated and terminated, and model processes are killed and stopped. A held canary is revoked while a gateway is paused; during a second one, the active digest
+and a key are revoked while a gateway is isolated.
+
+| Promise | The record must show |
+|---|---|
+| P1, right answers | Every result has its request's id and the hash, rotated matrix or mean color of its own input, through preemptions and cancellations. No attempt fails without a worker's fault or a partition. |
+| P1, the proxy | Every call has a documented reply within the deadline plus 100 ms. |
+| P2 | The critical p99 over all calls to the proxy, through every fault, is at most 180 ms. |
+| P5, keys | No result from a revoked digest, for a revoked key, or for a model that the key does not name. No valid key is refused. |
+| Canary | Its share of the results is within 12 points of 25%. |
+
+Not covered: the Java client, `burn` mode, CPU isolation, the memory limit, certificate rotation, a canary that halts, and prefetching. The checks of keys, the canary
+and right answers have no mutation in `mutate.py`; the check of keys did fail against 0.2.1, whose `--allow-anonymous` ignores a key.
+
+### Runs
+
+"Starved" runs shared 20 CPUs with builds and tests at a load average of up to 89. The others had 12 CPUs of their own for at most 5 minutes, so a one-off script
+ran the phases of `run.py` in two halves: 1 to 5 with the flood, and 6 to 8 with the leader's faults. Every run is listed.
+
+| Script | Commit | Seed | Requests | Generator's p99 delay | Critical p99 | Verdict |
+|---|---|---|---|---|---|---|
+| `run.py`, starved | 9c97c51 | 37 | 145,545 | 1,216 ms | 96 ms | P2 to P7 and the replies hold. 112 late replies, 11 critical 429s after a recovery, 1 refusal within the quota |
+| `run.py`, first half | 9c97c51 | 38 | 68,898 | 2 ms | 37 ms | All hold |
+| `run.py`, second half | 18a1ce4 | 38 | 59,231 | 2 ms | 35 ms | All hold |
+| `deployed.py`, starved | 9c97c51 | 1 | 21,430 | 2,828 ms | 3,035 ms | No wrong result. P2 fails; 24 late replies. The check wrongly rejected an isolated gateway's `WORKER_LOST`, and now allows it |
+| `deployed.py` | 9c97c51 | 2 | 17,677 | 7 ms | 67 ms | All hold; findings 27 to 29 |
+| `run.py`, second half | 5bb3b42 | 39 | 59,295 | 3 ms | 38 ms | P6 fails in one sample (finding 31); the rest hold |
+| `run.py`, first half | 4e4138b | 39 | 68,466 | 2 ms | 38 ms | All hold |
+| `run.py`, the leader's faults alone | 4e4138b | 39 | 12,197 | 3 ms | 40 ms | The safety checks and the loss of the leader hold |
+| `deployed.py` | 4e4138b | 3 | 17,744 | 4 ms | 56 ms | All hold; finding 27 costs 7 of 3,932 critical requests |
+
+The starved runs' failures did not recur on CPUs of their own. That points to the machine, but the seeds differed.
+
+`upgrade.py` now requires a result for every critical request to a gateway that is not being replaced, not for 99%. From 44d2798, in the order store, controllers, workers, gateways:
+
+| New commit | Conditions | Critical requests with a result | Other checks |
+|---|---|---|---|
+| 9c97c51 | `upgrade.py` | 9,622 of 9,622 | All hold |
+| 9c97c51 | One-off, starved: the load of `deployed.py` without the process runtime, with TLS, through the new proxy | 3,770 of 3,770, those for the gateway being replaced included | No wrong result. The generator was 1.6 s late, and the limits on latency fail |
+| c48bfa6 | `upgrade.py` | 10,065 of 10,065 | All hold |
+
+A one-off script on 18a1ce4 tried the proxy's limits with TLS: bodies from 0 bytes to just above 64 MiB, gzip, missing and unknown keys, two and all gateways paused,
+all killed, and SIGTERM during calls. It gave finding 30.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 27 | For its first 0.5 s, an isolated gateway answers critical requests with 504 or 429, and the proxy passes that on: 8 of 3,927 in two isolations. The guarantees said that it never answers 429. 0.2.1 has the same threshold. | Behaviour unchanged; now in `docs/guarantees.md` |
+| 28 | Until its lease ends, the same gateway gives reserved standard and bulk models `DEADLINE`, `WORKER_LOST` and then `MODEL_LOADING` (26 through the proxy). It answers pings, so the proxy keeps using it. `Refusals.createRefusal` fails over only for critical models. | Behaviour unchanged; now in `docs/guarantees.md` |
+| 29 | The proxy uses a resumed gateway at once, whose limit on its backlog refuses models at a fifth of their quota: 5 requests after two pauses. | The limit is in `docs/quotas.md` |
+| 30 | Twelve concurrent calls with 40 MB each way gave 2 results, 3 `NO_CAPACITY` and 7 `DEADLINE`: the proxy reserves no buffer for a result, so it discards computed ones. | Behaviour unchanged; now in `docs/proxy.md` |
+| 31 | One status sample lacked a reserved replica. It overlapped the scenario's own reset of that worker's link to the leader, which took 71 ms; a reconnected worker is not `live` until its first report, as in 0.2.1. No worker was lost, no reserved replica was loaded, and the model's requests had no failure. | An error of the check, which now exempts that worker alone for 100 ms after a reset. With a model's replicas removed from the 8 samples that overlapped resets, it reported all 8 |
+
+### Review of the tests changed since 44d2798
+
+Every hunk that removes a line from a test was read, except in the two comparisons and the benchmark, which assert nothing. These were weaker than the change of behaviour requires:
+
+| Test | Weakening | Now |
+|---|---|---|
+| `QuotaAccuracyTest`, distant gateway | 3 to 3.9 points; it measures 3.41 | 3.5 |
+| `QuotaLoanTest`, surges | 0.1 to 1 point; it measures at most 0.13 | 0.2 |
+| `PlannerDemandTest`, loads in turn | 1 to 2 s; 93 of 100 loads have begun after 1 s | 1.25 s |
+| `PlacementTest`, no room | The second request could get 504 any number of times | It must get 429 again |
+| `ProcessWatchdogTest`, deleted | No test killed a replica whose requests never end | `ProcessRuntimeTest` does, for more than 8. The limit of 5 to 10 minutes, and that short stops do not add up, have no test |
+| `WorkerFaultsTest`, oversized model | The refusal at `apply` is right, but the neighbour no longer meets a failing load | Left. `ModelProcessTest` covers that without a cluster; no system test reads the metric for `memory_exceeded` |
+| `run.py --short` on up to 4 CPUs | After a failure of P6 on two cores, it disables the warm-up and the optimizing compiler | Left. The checks and the load are unchanged, but such a run does not test the default settings |
+
+The rest follow from changed behaviour: the general quota limit of 1 point (0.67 is measured), the request without inputs (`check_onnx.py` now serves one), the subset's lower
+bound (12 workers without idle rotation), early admissions, cancelled attempts, status codes, the client's avoidance of slow gateways, and the tests of deleted mechanisms.
+`plannedReserveHoldsItsBudget` moved with all of its cases. The split of P3 and the handling of GOAWAY in `http2.py` excuse nothing new.
