@@ -1,6 +1,6 @@
 # Release 0.3.0 in the dense tier
 
-Every run of 400 workers on this release's code, on an otherwise idle 32-core virtual machine (AMD EPYC), with `benchmarks/dense/run.py`, so
+Every dense run of this release's code, on an otherwise idle 32-core virtual machine (AMD EPYC), with `benchmarks/dense/run.py`, so
 artifacts have 1/256 of their size. Each series had a new machine. No run violated a promise or read an artifact from the store.
 A missed goal is bold. Receipt goals: p99 40 ms, worst second 70 ms, 99.99% in time; `month-end-production` has 45 and 80 ms, and
 `slow-workers` 45 ms and no goal for a single second.
@@ -58,5 +58,22 @@ One run each, seed 1, at 9c97c51; `slow-workers` (`benchmarks/dispatch/slow-work
 - The storms are worse than the figures published for 0.2.1 (worst second 90 to 106 ms, first window 4,799 to 5,201/s), but 0.2.1 was not
   run beside them. All late receipts, 22 and 10, fall in the second of the kill. The machine then runs at 22 to 24 busy cores for 15 s,
   and invoices are back at 5,500/s after 15 and 17 s. The cause of the difference was not traced.
-- `month-end-production` printed PASS with 6 of its 7 goals met.
+- `month-end-production` printed PASS with 6 of its 7 goals met, because goals are only reported below scale 1.
 - Each slowdown of `slow-workers` lasts 15 s, about the time for which the reserve was short. Its worst seconds are those in which a slowdown begins: 65, 85 and 88 ms.
+
+## Gateway faults
+
+`gateway-faults --scale 0.25` at ef5e03f, one run with seed 1, met 3 of its 5 goals. The hypervisor withheld 0.6 cores on average, and 3.8 at the peak.
+
+| | Result |
+|---|---|
+| Receipt p99 / worst second, ms (goals 50 / 120) | **55.9** / **160** |
+| Receipts in time, % | 99.996 |
+| Invoices/s (goal) | 1,225 (1,193) |
+| Small models: p99, ms / in time, % | 66.7 / 99.987 |
+| Reserve whole, s | 4.66 |
+| Prefetch | 801 MiB in 22.4 s, none pending |
+| Proxies | 240,806 calls, 864 duplicates, 324 replies of their own |
+
+The worst second is second 20, in which about four cores were stolen, and the three late receipts fall in seconds 19 and 20. The p99 was already
+40 to 52 ms per second before the surge, also with stolen cores. A run on a quiet host is still to be made.
