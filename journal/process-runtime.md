@@ -71,3 +71,9 @@ In the example, `http.server` parsed the headers with the `email` package. Split
 
 Gson copies a value to the heap, and an exhausted heap ends the supervisor with all its requests. `BoundedJsonReader` fails the one request after
 2 MiB of a value, and texts are converted under a lock, so the number of slots does not multiply the heap that they need.
+
+## On an idle machine
+
+One run of `process_overhead.py` at 4e4138b, on eight CPUs. The pool added 0.94 ms to the first requests of 1 KB, and 0.47 to 0.61 ms
+to later ones. It added 1.25, 1.09 and 1.31 ms at 130 KB, and 3.7, 0.0 and 3.2 ms at 810 KB, where the direct call itself varied
+by 4 ms. So the goal of 1 ms holds for small inputs only.
