@@ -52,6 +52,8 @@ class HostTest {
                 "--start-at",
                 Long.toString(startAtUnixS),
                 "--start-when-ready",
+                "--protocol",
+                "proxy",
                 "--warm-up",
                 "3",
                 "--compute",

@@ -46,6 +46,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -280,22 +281,20 @@ public final class HostRun {
         RunClock clock = context.getClock();
         LocalCluster.bootstrapControllers(admin, () -> {});
         context.startTask(sampler::runSampling);
-        int workerCount = hosts.countNodes(NodeRole.WORKER);
+        CompletableFuture<Double> clusterStartS = CompletableFuture.supplyAsync(
+                () -> {
+                    waitForWorkers(hostClock, sampler);
+                    return (double) (clock.readMicros() - launchMicros) / RunClock.SECOND;
+                },
+                Thread::startVirtualThread);
+        Address store = manifest.selectNodes(NodeRole.STORE).getFirst().parseHttpAddress();
         Polling.waitUntil(
                 hostClock.computeTimeUntilStart(),
-                () -> "the store and " + workerCount + " workers; there are " + sampler.formatProgress(),
-                () -> sampler.getLatest().workers().values().stream()
-                                        .filter(WorkerStatus::live)
-                                        .count()
-                                >= workerCount
-                        && admin.probeReadiness(manifest.selectNodes(NodeRole.STORE)
-                                                .getFirst()
-                                                .parseHttpAddress())
-                                        .join()
-                                == 200);
-        double clusterStartS = (double) (clock.readMicros() - launchMicros) / RunClock.SECOND;
+                () -> "the store",
+                () -> admin.probeReadiness(store).join() == 200);
         context.printProgress("pushing the artifacts");
         pool.pushArtifacts(manifest, clusterDirectory.resolve("artifacts"));
+        RunPhases.waitForTasks(List.of(clusterStartS));
         long appliedMicros = clock.readMicros();
         pool.applyInitialPool();
         context.startTask(pool::runReads);
@@ -324,11 +323,22 @@ public final class HostRun {
             context.getHistory()
                     .addEvent(new Started(
                             HostClock.START_MICROS,
-                            clusterStartS,
+                            clusterStartS.join(),
                             pinnedReadyS,
                             warmUpS,
                             sampler.getLatest().sample().hasNoPendingWork()));
         }));
+    }
+
+    private void waitForWorkers(HostClock hostClock, StatusSampler sampler) {
+        int workerCount = hosts.countNodes(NodeRole.WORKER);
+        Polling.waitUntil(
+                hostClock.computeTimeUntilStart(),
+                () -> workerCount + " workers; there are " + sampler.formatProgress(),
+                () -> sampler.getLatest().workers().values().stream()
+                                .filter(WorkerStatus::live)
+                                .count()
+                        >= workerCount);
     }
 
     private void runFaults(
