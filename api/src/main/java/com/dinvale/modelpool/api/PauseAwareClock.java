@@ -1,79 +1,42 @@
 package com.dinvale.modelpool.api;
 
+import java.util.function.LongSupplier;
+
 /**
- * A scheduler for failure detectors, whose clock stands still while its thread does not run. A peer's silence therefore
- * counts only for time in which its messages could have been read. Leases and deadlines must use the real scheduler.
+ * The clock of failure detectors, which stands still while its thread does not run. A peer's silence therefore counts
+ * only for time in which its messages could have been read. Leases and deadlines must use the real clock.
  *
- * <p>The clock reads itself every {@code periodNanos}, and advances by at most two periods between readings. A timeout
- * should span several periods.
+ * <p>It advances by at most two periods between readings, so its owner must read it every {@code periodNanos} while it
+ * measures something. A timeout should span several periods. {@link PauseAwareScheduler} does the reading for timeouts.
  */
-public final class PauseAwareClock implements Scheduler, AutoCloseable {
-    private final Scheduler realScheduler;
+public final class PauseAwareClock {
+    private final LongSupplier realClock;
     private final long maxStepNanos;
-    private final Timer tickTimer;
     private long lastRealNanos;
     private long pausedNanos;
 
-    public PauseAwareClock(Scheduler realScheduler, long periodNanos) {
-        this.realScheduler = realScheduler;
+    public PauseAwareClock(LongSupplier realClock, long periodNanos) {
+        this.realClock = realClock;
         maxStepNanos = 2 * periodNanos;
-        lastRealNanos = realScheduler.getNanos();
-        tickTimer = realScheduler.scheduleRepeating(periodNanos, this::updatePausedTime);
+        lastRealNanos = realClock.getAsLong();
     }
 
-    private void updatePausedTime() {
-        long realNanos = realScheduler.getNanos();
+    public long getNanos() {
+        long realNanos = realClock.getAsLong();
         pausedNanos += Math.max(0, realNanos - lastRealNanos - maxStepNanos);
         lastRealNanos = realNanos;
+        return realNanos - pausedNanos;
     }
 
-    @Override
-    public long getNanos() {
-        updatePausedTime();
-        return lastRealNanos - pausedNanos;
+    /** Returns how far the clock has advanced since its previous reading, for an owner that counts timeouts down. */
+    public long takeElapsedNanos() {
+        long previousNanos = lastRealNanos - pausedNanos;
+        return getNanos() - previousNanos;
     }
 
     /** Returns the total time for which the clock has stood still, including a pause that has only just ended. */
     public long getPausedNanos() {
-        updatePausedTime();
+        long _ = getNanos();
         return pausedNanos;
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-        return new Timeout(delayNanos, task);
-    }
-
-    /** Stops the periodic readings. */
-    @Override
-    public void close() {
-        tickTimer.cancel();
-    }
-
-    private final class Timeout implements Timer, Runnable {
-        private final long dueNanos;
-        private final Runnable task;
-        private Timer realTimer;
-
-        Timeout(long delayNanos, Runnable task) {
-            this.task = task;
-            dueNanos = getNanos() + delayNanos;
-            realTimer = realScheduler.schedule(delayNanos, this);
-        }
-
-        @Override
-        public void run() {
-            long remainingNanos = dueNanos - getNanos();
-            if (remainingNanos > 0) {
-                realTimer = realScheduler.schedule(remainingNanos, this);
-            } else {
-                task.run();
-            }
-        }
-
-        @Override
-        public void cancel() {
-            realTimer.cancel();
-        }
     }
 }

@@ -45,7 +45,7 @@ final class SessionRegistry {
         this.context = context;
         this.services = services;
         publisher = new PolicyPublisher(policy);
-        clock = new PauseAwareClock(context.getScheduler(), TICK_NANOS);
+        clock = new PauseAwareClock(context.getScheduler()::getNanos, TICK_NANOS);
         rollbackDetector = new RollbackDetector(
                 context, () -> List.copyOf(sessions.values()).forEach(NodeConnection::close));
     }
@@ -158,11 +158,12 @@ final class SessionRegistry {
     }
 
     void onTick() {
+        long unpausedNanos = getUnpausedNanos();
         for (NodeConnection session : sessions.values()) {
             if (!outdatedWorkers.contains(session)) {
                 session.sendPolicy(publisher);
             }
-            session.maintainSession(getUnpausedNanos());
+            session.maintainSession(unpausedNanos);
         }
     }
 
@@ -180,7 +181,6 @@ final class SessionRegistry {
         sessions.clear();
         outdatedWorkers.clear();
         publisher.releaseFrames();
-        clock.close();
     }
 
     /** One service's failure must not keep an event from the others. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.PauseAwareScheduler;
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -10,22 +11,12 @@ import org.junit.jupiter.api.Test;
 class PauseAwareClockTest {
     private final VirtualScheduler runTime = new VirtualScheduler();
     private long injectedPauseNanos;
-    private final PauseAwareClock clock = new PauseAwareClock(
-            new Scheduler() {
-                @Override
-                public long getNanos() {
-                    return runTime.getNanos() + injectedPauseNanos;
-                }
-
-                @Override
-                public Timer schedule(long delayNanos, Runnable task) {
-                    return runTime.schedule(delayNanos, task);
-                }
-            },
-            10);
+    private final PauseAwareClock clock = new PauseAwareClock(() -> runTime.getNanos() + injectedPauseNanos, 10);
+    private final PauseAwareScheduler timeouts = new PauseAwareScheduler(runTime, 10);
 
     @Test
     void followsRealTimeWithoutPauses() {
+        runTime.scheduleRepeating(10, clock::getNanos);
         runTime.advanceBy(1_005);
         assertThat(clock.getNanos()).isEqualTo(1_005);
         assertThat(clock.getPausedNanos()).isZero();
@@ -33,8 +24,10 @@ class PauseAwareClockTest {
 
     @Test
     void pauseCountsForAtMostTwoPeriodsEvenBeforeTheNextTick() {
+        runTime.scheduleRepeating(10, clock::getNanos);
         runTime.advanceBy(100);
         injectedPauseNanos = 5_000;
+        assertThat(clock.takeElapsedNanos()).isEqualTo(20);
         assertThat(clock.getNanos()).isEqualTo(120);
         assertThat(clock.getPausedNanos()).isEqualTo(4_980);
     }
@@ -42,8 +35,8 @@ class PauseAwareClockTest {
     @Test
     void timeoutRunsOnceUnlessCancelled() {
         AtomicInteger runCount = new AtomicInteger();
-        clock.schedule(100, runCount::incrementAndGet);
-        clock.schedule(100, runCount::incrementAndGet).cancel();
+        timeouts.schedule(100, runCount::incrementAndGet);
+        timeouts.schedule(100, runCount::incrementAndGet).cancel();
         runTime.advanceBy(99);
         assertThat(runCount).hasValue(0);
         runTime.advanceBy(1_000);
@@ -53,7 +46,7 @@ class PauseAwareClockTest {
     @Test
     void timeoutThatFallsInAPauseWaitsForItsRemainder() {
         AtomicInteger runCount = new AtomicInteger();
-        PauseAwareClock sparseClock = new PauseAwareClock(
+        PauseAwareScheduler sparseClock = new PauseAwareScheduler(
                 new Scheduler() {
                     @Override
                     public long getNanos() {
@@ -72,6 +65,39 @@ class PauseAwareClockTest {
         runTime.advanceBy(5_049);
         assertThat(runCount).hasValue(0);
         runTime.advanceBy(1);
+        assertThat(runCount).hasValue(1);
+    }
+
+    @Test
+    void schedulerWithoutPendingTimeoutsDoesNotWakeItsThread() {
+        AtomicInteger wakeCount = new AtomicInteger();
+        PauseAwareScheduler counted = new PauseAwareScheduler(
+                new Scheduler() {
+                    @Override
+                    public long getNanos() {
+                        return runTime.getNanos();
+                    }
+
+                    @Override
+                    public Timer schedule(long delayNanos, Runnable task) {
+                        wakeCount.incrementAndGet();
+                        return runTime.schedule(delayNanos, task);
+                    }
+                },
+                10);
+        Scheduler.Timer expired = counted.schedule(30, () -> {});
+        Scheduler.Timer cancelled = counted.schedule(1_000, () -> {});
+        runTime.advanceBy(50);
+        expired.cancel();
+        cancelled.cancel();
+        cancelled.cancel();
+        wakeCount.set(0);
+        runTime.advanceBy(10_000);
+        assertThat(wakeCount).hasValue(0);
+
+        AtomicInteger runCount = new AtomicInteger();
+        counted.schedule(100, runCount::incrementAndGet);
+        runTime.advanceBy(100);
         assertThat(runCount).hasValue(1);
     }
 }

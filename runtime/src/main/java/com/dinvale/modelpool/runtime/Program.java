@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import com.dinvale.modelpool.api.PauseAwareClock;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ final class Program {
     private static final long KILL_POLL_NANOS = 1_000_000;
 
     /** A program that something else has stopped for this long is hung. */
-    private static final int MAX_STOPPED_TICKS = 15;
+    private static final long STOPPED_TIMEOUT_NANOS = 1_500_000_000;
 
     private final int pid = (int) ProcessHandle.current().pid();
     private final int parentPid = Linux.getParentPid();
@@ -112,7 +113,8 @@ final class Program {
     }
 
     private void monitorTree() {
-        for (int stoppedTicks = 0; ; exitIfProgramEnds(TICK)) {
+        PauseAwareClock clock = new PauseAwareClock(System::nanoTime, TICK.toNanos());
+        for (long runningNanos = clock.getNanos(); ; exitIfProgramEnds(TICK)) {
             if (Linux.getParentPid() != parentPid) {
                 System.exit(1);
             }
@@ -123,8 +125,9 @@ final class Program {
                     && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes) {
                 System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
             }
-            stoppedTicks = isStoppedByOthers() ? stoppedTicks + 1 : 0;
-            if (stoppedTicks > MAX_STOPPED_TICKS) {
+            if (!isStoppedByOthers()) {
+                runningNanos = clock.getNanos();
+            } else if (clock.getNanos() - runningNanos > STOPPED_TIMEOUT_NANOS) {
                 System.exit(ModelProtocol.STOPPED_STATUS);
             }
             releaseIdleCpus();

@@ -30,8 +30,8 @@ abstract class ChunkSource {
     @Nullable
     Channel channel;
 
-    /** Ticks since a byte arrived, while one is expected. */
-    int silentTicks;
+    /** The time on the pause-aware clock for which a byte has been expected and none has arrived. */
+    long silentNanos;
 
     /** A request for this source waits for the download cap. */
     boolean reserved;

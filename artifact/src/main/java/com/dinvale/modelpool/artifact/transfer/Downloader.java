@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferSettings;
@@ -29,6 +30,7 @@ final class Downloader {
     private final CpuBudget budget;
     private final BandwidthCap cap;
     private final List<Fetch> fetches = new ArrayList<>();
+    private final PauseAwareClock clock;
     private Scheduler.@Nullable Timer ticker;
     private @Nullable Fetch lastServed;
     private boolean leaderConnected;
@@ -58,12 +60,14 @@ final class Downloader {
         store = settings.store().isS3()
                 ? S3Endpoint.create(settings.store(), transport.getLoop())
                 : StoreEndpoint.createBundled(settings.store(), transport);
+        clock = new PauseAwareClock(transport.getLoop()::getNanos, Fetch.TICK_NANOS);
         cap = new BandwidthCap(settings.bytesPerSecond(), transport.getLoop().getNanos());
     }
 
     void startFetch(Fetch fetch) {
         fetches.add(fetch);
         if (ticker == null) {
+            long _ = clock.takeElapsedNanos();
             ticker = transport.getLoop().scheduleRepeating(Fetch.TICK_NANOS, this::onTick);
         }
         fetch.requestSources();
@@ -75,8 +79,9 @@ final class Downloader {
     }
 
     private void onTick() {
+        long elapsedNanos = clock.takeElapsedNanos();
         for (Fetch fetch : List.copyOf(fetches)) {
-            fetch.onTick(isDeferred(fetch));
+            fetch.onTick(elapsedNanos, isDeferred(fetch));
         }
         sendRequests();
         if (fetches.isEmpty() && ticker != null) {

@@ -16,21 +16,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The download of one artifact: it keeps sources, verifies what they send and replaces those that fail. Timeouts count
- * ticks, so a pause of this process does not run them down. Confined to the transfer loop.
+ * The download of one artifact: it keeps sources, verifies what they send and replaces those that fail. Timeouts run on
+ * a pause-aware clock. Confined to the transfer loop.
  */
 final class Fetch implements ChunkSource.Listener {
     static final long TICK_NANOS = 100_000_000;
-    private static final int PEER_TIMEOUT_TICKS = 6;
-    private static final int STORE_TIMEOUT_TICKS = 100;
-    private static final int STORE_RETRY_TICKS = 5;
-    private static final int TRACKER_TIMEOUT_TICKS = 20;
+    private static final long PEER_TIMEOUT_NANOS = 600_000_000;
+    private static final long STORE_TIMEOUT_NANOS = 10_000_000_000L;
+    private static final long STORE_RETRY_NANOS = 500_000_000;
+    private static final long TRACKER_TIMEOUT_NANOS = 2_000_000_000;
     /** Without progress for this long, the fetch asks for other sources although its own are alive. */
-    private static final int REPLAN_TICKS = 30;
+    private static final long REPLAN_NANOS = 3_000_000_000L;
     /** Without progress for this long, the fetch fails if the store does. */
-    private static final int STORE_OUTAGE_TICKS = 100;
+    private static final long STORE_OUTAGE_NANOS = 10_000_000_000L;
 
-    private static final int FAILURE_TICKS = 1200;
+    private static final long FAILURE_NANOS = 120_000_000_000L;
     /** Half of what four peers allow. Fewer chunks in flight delay requests less: journal/swarm-leaves.md. */
     private static final int LEAF_WINDOW_CHUNKS = 4;
 
@@ -51,12 +51,12 @@ final class Fetch implements ChunkSource.Listener {
     /** In a swarm it is random, so that several readers of the store bring in different chunks. */
     private int startIndex;
 
-    private int stalledTicks;
+    private long stalledNanos;
     private int timeoutCount;
-    /** Ticks until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
-    private int trackerWaitTicks;
-    /** Ticks until the fetch asks for sources again; 0 if it need not. */
-    private int retryTicks;
+    /** The time until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
+    private long trackerWaitNanos;
+    /** The time until the fetch asks for sources again; 0 if it need not. */
+    private long retryNanos;
 
     private boolean leaf;
     private boolean storeFailed;
@@ -109,16 +109,16 @@ final class Fetch implements ChunkSource.Listener {
 
     /** Returns whether chunks are arriving, in which case fetches of a lower priority leave the link to this one. */
     boolean isProgressing() {
-        return stalledTicks < 2 && manifest != null && !sources.isEmpty();
+        return stalledNanos < 2 * TICK_NANOS && manifest != null && !sources.isEmpty();
     }
 
     /** Asks the tracker for sources, or finds some without it. */
     void requestSources() {
-        retryTicks = 0;
+        retryNanos = 0;
         if (scheme == TransferScheme.STORE || !downloader.sendToTracker(createSourceRequest())) {
             useFallbackSource();
-        } else if (trackerWaitTicks == 0) {
-            trackerWaitTicks = TRACKER_TIMEOUT_TICKS;
+        } else if (trackerWaitNanos == 0) {
+            trackerWaitNanos = TRACKER_TIMEOUT_NANOS;
         }
     }
 
@@ -150,8 +150,8 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private void useFallbackSource() {
-        trackerWaitTicks = 0;
-        if (sources.isEmpty() || stalledTicks >= REPLAN_TICKS) {
+        trackerWaitNanos = 0;
+        if (sources.isEmpty() || stalledNanos >= REPLAN_NANOS) {
             leaf = false;
             String spare = sparePeers.poll();
             replaceSources(spare == null ? List.of() : List.of(spare), spare == null);
@@ -159,7 +159,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     void onTrackerReply(TrackerReply reply) {
-        trackerWaitTicks = 0;
+        trackerWaitNanos = 0;
         leaf = reply.getLeaf();
         sparePeers.clear();
         sparePeers.addAll(reply.getSparePeersList());
@@ -280,7 +280,7 @@ final class Fetch implements ChunkSource.Listener {
             startIndex = scheme == TransferScheme.SWARM
                     ? ThreadLocalRandom.current().nextInt(manifest.getChunkCount()) & ~1
                     : 0;
-            stalledTicks = 0;
+            stalledNanos = 0;
             entry.startWriting(manifest, downloader.getPrefaulter());
         } catch (OperationFailedException e) {
             onFailed(source, "its copy is corrupt: " + e.getMessage(), true);
@@ -318,7 +318,7 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private void storeChunk(int index, ByteBuf data, boolean fromStore) {
-        stalledTicks = 0;
+        stalledNanos = 0;
         while (true) {
             try {
                 entry.writeChunk(index, data, fromStore);
@@ -356,45 +356,49 @@ final class Fetch implements ChunkSource.Listener {
             failedPeers.add(peer);
             sparePeers.remove(peer);
             requestSources();
-        } else if ((permanent || stalledTicks >= STORE_OUTAGE_TICKS) && sparePeers.isEmpty()) {
+        } else if ((permanent || stalledNanos >= STORE_OUTAGE_NANOS) && sparePeers.isEmpty()) {
             endFetch("the store failed: " + cause);
         } else {
             // A server may close a connection after some requests; only one that fails without progress is an outage.
             storeFailed = true;
-            retryTicks = storeProgressed ? 1 : STORE_RETRY_TICKS;
+            retryNanos = storeProgressed ? TICK_NANOS : STORE_RETRY_NANOS;
             storeProgressed = false;
         }
         downloader.sendRequests();
     }
 
     /** {@code deferred} means that this worker holds back the requests of this fetch. */
-    void onTick(boolean deferred) {
+    void onTick(long elapsedNanos, boolean deferred) {
         boolean awaitingReply = false;
         for (ChunkSource source : List.copyOf(sources)) {
             awaitingReply |= source.isAwaitingReply();
-            source.silentTicks = source.isAwaitingReply() ? source.silentTicks + 1 : 0;
+            source.silentNanos = source.isAwaitingReply() ? source.silentNanos + elapsedNanos : 0;
             // The timeout grows, so that peers on a saturated machine or network are not all given up in turn.
-            int timeoutTicks = source.getPeerAddress() == null
-                    ? STORE_TIMEOUT_TICKS
-                    : PEER_TIMEOUT_TICKS << Math.min(timeoutCount / 2, 4);
-            if (source.silentTicks > timeoutTicks) {
+            long timeoutNanos = source.getPeerAddress() == null
+                    ? STORE_TIMEOUT_NANOS
+                    : PEER_TIMEOUT_NANOS << Math.min(timeoutCount / 2, 4);
+            if (source.silentNanos > timeoutNanos) {
                 timeoutCount++;
-                source.reportFailure("no reply for " + timeoutTicks * TICK_NANOS / 1_000_000 + " ms", false);
+                source.reportFailure("no reply for " + timeoutNanos / 1_000_000 + " ms", false);
             }
         }
         boolean stalled = awaitingReply || !deferred;
-        stalledTicks = stalled ? stalledTicks + 1 : Math.min(stalledTicks + 1, 2);
+        boolean replanDue = stalled && stalledNanos % REPLAN_NANOS + elapsedNanos >= REPLAN_NANOS;
+        stalledNanos = Math.min(stalledNanos + elapsedNanos, stalled ? Long.MAX_VALUE : 2 * TICK_NANOS);
+        boolean awaitingTracker = trackerWaitNanos > 0;
+        boolean retryDue = retryNanos > 0 && retryNanos <= elapsedNanos;
+        trackerWaitNanos = Math.max(0, trackerWaitNanos - elapsedNanos);
         if (ended) {
             return;
         }
-        if (stalledTicks >= FAILURE_TICKS) {
-            endFetch("no chunk arrived for " + FAILURE_TICKS * TICK_NANOS / 1_000_000_000 + " s");
-        } else if (trackerWaitTicks > 0 && (--trackerWaitTicks == 0 || !downloader.hasLeader())) {
+        if (stalledNanos >= FAILURE_NANOS) {
+            endFetch("no chunk arrived for " + FAILURE_NANOS / 1_000_000_000 + " s");
+        } else if (awaitingTracker && (trackerWaitNanos == 0 || !downloader.hasLeader())) {
             useFallbackSource();
-        } else if ((retryTicks > 0 && --retryTicks == 0)
-                || stalledTicks % REPLAN_TICKS == 0
-                || (sources.isEmpty() && retryTicks == 0 && !downloader.hasLeader())) {
+        } else if (retryDue || replanDue || (sources.isEmpty() && retryNanos == 0 && !downloader.hasLeader())) {
             requestSources();
+        } else {
+            retryNanos = Math.max(0, retryNanos - elapsedNanos);
         }
     }
 

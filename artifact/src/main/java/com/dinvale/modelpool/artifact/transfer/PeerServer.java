@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.artifact.transfer;
 
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.TransferRequest;
 import com.dinvale.modelpool.artifact.ChunkManifest;
@@ -31,6 +32,7 @@ final class PeerServer {
     private final CpuBudget budget;
     private final BandwidthCap cap;
     private final SequencedSet<Upload> uploads = new LinkedHashSet<>();
+    private final PauseAwareClock clock;
     private Scheduler.@Nullable Timer ticker;
     /** A critical upload does not wait for this timer. */
     private Scheduler.Timer budgetTimer = () -> {};
@@ -52,6 +54,7 @@ final class PeerServer {
         this.cache = cache;
         this.metrics = metrics;
         nextSendNanos = scheduler.getNanos();
+        clock = new PauseAwareClock(scheduler::getNanos, Fetch.TICK_NANOS);
         cap = new BandwidthCap(settings.bytesPerSecond(), nextSendNanos);
     }
 
@@ -63,12 +66,14 @@ final class PeerServer {
         channel.pipeline().addLast(new PeerChannel<>(TransferRequest.parser(), 0, upload));
         uploads.add(upload);
         if (ticker == null) {
+            long _ = clock.takeElapsedNanos();
             ticker = scheduler.scheduleRepeating(Fetch.TICK_NANOS, this::onTick);
         }
     }
 
     private void onTick() {
-        List.copyOf(uploads).forEach(Upload::onTick);
+        long elapsedNanos = clock.takeElapsedNanos();
+        List.copyOf(uploads).forEach(upload -> upload.onTick(elapsedNanos));
         sendChunks();
         if (uploads.isEmpty() && ticker != null) {
             ticker.cancel();

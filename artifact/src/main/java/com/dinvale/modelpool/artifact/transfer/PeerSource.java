@@ -100,7 +100,7 @@ final class PeerSource extends ChunkSource implements PeerChannel.Listener<Trans
 
     @Override
     public void onBytesReceived() {
-        silentTicks = 0;
+        silentNanos = 0;
     }
 
     @Override

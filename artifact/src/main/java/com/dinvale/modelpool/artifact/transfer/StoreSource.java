@@ -106,7 +106,7 @@ final class StoreSource extends ChunkSource {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-            silentTicks = 0;
+            silentNanos = 0;
             if (part.decoderResult().isFailure()) {
                 reportFailure(
                         "malformed HTTP response: "

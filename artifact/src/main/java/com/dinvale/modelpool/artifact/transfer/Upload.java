@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** The serving end of a connection between workers: one peer's subscription to one artifact. */
 final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.Subscriber {
     private static final int MAX_REQUESTED_CHUNKS = 64;
-    private static final int IDLE_TIMEOUT_TICKS = 1200;
+    private static final long IDLE_TIMEOUT_NANOS = 120_000_000_000L;
     private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
 
     private final PeerServer server;
@@ -34,7 +34,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
     private @Nullable FileChannel file;
     private boolean writing;
     private boolean sentSinceTick;
-    private int idleTicks;
+    private long idleNanos;
 
     Upload(PeerServer server, Channel channel) {
         this.server = server;
@@ -43,7 +43,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
 
     @Override
     public void onMessage(TransferRequest request, ByteBuf payload) {
-        idleTicks = 0;
+        idleNanos = 0;
         if (entry == null) {
             subscribe(request.getSubscription());
             return;
@@ -141,7 +141,7 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
 
     /** Returns whether a chunk is on its way to a peer that has asked for one within the last two ticks. */
     boolean isSending() {
-        return writing && idleTicks < 2;
+        return writing && idleNanos < 2 * Fetch.TICK_NANOS;
     }
 
     /** Returns the first requested chunk that can be sent now, or -1. */
@@ -182,8 +182,9 @@ final class Upload implements PeerChannel.Listener<TransferRequest>, CacheEntry.
     }
 
     /** Tells a peer that waits that this worker is alive, so that only the child of a stopped worker gives up. */
-    void onTick() {
-        if (++idleTicks > IDLE_TIMEOUT_TICKS) {
+    void onTick(long elapsedNanos) {
+        idleNanos += elapsedNanos;
+        if (idleNanos > IDLE_TIMEOUT_NANOS) {
             channel.close();
         } else if (entry != null
                 && !sentSinceTick

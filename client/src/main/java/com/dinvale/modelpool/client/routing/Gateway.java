@@ -2,7 +2,7 @@ package com.dinvale.modelpool.client.routing;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
-import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
@@ -24,7 +24,7 @@ final class Gateway {
 
     /** What the gateways of a lane share. */
     record Context(
-            EventLoop loop, Scheduler clock, Connector connector, SlownessDetector detector, Runnable onChange) {}
+            EventLoop loop, PauseAwareClock clock, Connector connector, SlownessDetector detector, Runnable onChange) {}
 
     private final Context context;
     private final Address address;

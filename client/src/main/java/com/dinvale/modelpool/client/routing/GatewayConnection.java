@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
-import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
@@ -36,7 +36,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
 
     private final Listener listener;
     /** Stands still while this thread does not run, so that a pause of the caller is not taken for silence. */
-    private final Scheduler clock;
+    private final PauseAwareClock clock;
 
     private final IntObjectMap<Exchange> exchanges = new IntObjectHashMap<>();
     private boolean established;
@@ -47,7 +47,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
     private long silenceNanos;
     private long roundTripNanos;
 
-    static GatewayConnection create(Listener listener, Scheduler clock) {
+    static GatewayConnection create(Listener listener, PauseAwareClock clock) {
         return new Builder(listener, clock).build();
     }
 
@@ -320,9 +320,9 @@ final class GatewayConnection extends BatchingHttp2Handler {
 
     private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<GatewayConnection, Builder> {
         private final Listener listener;
-        private final Scheduler clock;
+        private final PauseAwareClock clock;
 
-        Builder(Listener listener, Scheduler clock) {
+        Builder(Listener listener, PauseAwareClock clock) {
             this.listener = listener;
             this.clock = clock;
         }

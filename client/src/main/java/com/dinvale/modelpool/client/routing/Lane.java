@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.api.Scheduler;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** One event loop with its own connections to every gateway, and its calls in progress. Confined to that loop. */
@@ -51,9 +49,7 @@ final class Lane {
         this.loop = loop;
         this.settings = settings;
         this.profiles = profiles;
-        clock = new PauseAwareClock(new LoopScheduler(loop), CHECK_PERIOD_NANOS);
-        // The checks read the clock whenever anything is measured, so an idle lane need not wake up for it.
-        clock.close();
+        clock = new PauseAwareClock(System::nanoTime, CHECK_PERIOD_NANOS);
         discovery = new GatewayDiscovery(
                 new Gateway.Context(
                         loop, clock, settings.connector(), detector, () -> loop.execute(this::onConnectionChanged)),
@@ -204,18 +200,5 @@ final class Lane {
         closed = true;
         List.copyOf(calls).forEach(call -> call.endWithoutResult("the caller is closed"));
         discovery.close();
-    }
-
-    private record LoopScheduler(EventLoop loop) implements Scheduler {
-        @Override
-        public long getNanos() {
-            return System.nanoTime();
-        }
-
-        @Override
-        public Timer schedule(long delayNanos, Runnable task) {
-            Future<?> future = loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-            return () -> future.cancel(false);
-        }
     }
 }

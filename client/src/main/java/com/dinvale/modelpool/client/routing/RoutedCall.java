@@ -3,8 +3,8 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Reason;
-import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.client.routing.GatewaySelector.Condition;
 import com.dinvale.modelpool.client.routing.GatewaySelector.Selection;
 import io.netty.channel.EventLoop;
@@ -28,7 +28,7 @@ final class RoutedCall {
     /** What the calls of a lane share. */
     record Context(
             EventLoop loop,
-            Scheduler clock,
+            PauseAwareClock clock,
             RouterSettings settings,
             GatewaySelector selector,
             SlownessDetector detector,

@@ -147,6 +147,5 @@ public final class LeaderCore implements AutoCloseable {
     @Override
     public void close() {
         timers.forEach(Scheduler.Timer::cancel);
-        planner.close();
     }
 }

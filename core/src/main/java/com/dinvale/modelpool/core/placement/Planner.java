@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * demand from the gateways; the package {@code rules} has the functions from that state to actions; this class decides
  * when each runs. The owner calls {@link #planRound} every {@link #ROUND_NANOS}. Confined to the scheduler's thread.
  */
-public final class Planner implements AutoCloseable {
+public final class Planner {
     public static final long ROUND_NANOS = LOADS.roundNanos();
     /** A model is planned in every round for this long after a change, and the pool is not settled. */
     private static final long SETTLE_NANOS = 2 * LIVENESS.handoverNanos();
@@ -71,7 +71,7 @@ public final class Planner implements AutoCloseable {
 
     /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. */
     public Planner(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
-        livenessClock = new PauseAwareClock(scheduler, 2 * ROUND_NANOS);
+        livenessClock = new PauseAwareClock(scheduler::getNanos, 2 * ROUND_NANOS);
         state = new ClusterState(scheduler);
         events = new EventLog(scheduler);
         writer = new StateWriter(state, events, term, output);
@@ -276,10 +276,5 @@ public final class Planner implements AutoCloseable {
                 || Stream.of(Purpose.RESERVE, Purpose.DEMAND)
                         .map(model::getObstacle)
                         .anyMatch(obstacle -> obstacle == Obstacle.DEFERRED || obstacle == Obstacle.FAILING);
-    }
-
-    @Override
-    public void close() {
-        livenessClock.close();
     }
 }

@@ -62,7 +62,7 @@ public final class QuotaManager {
         this.gatewayId = gatewayId;
         this.clock = clock;
         this.leaseExpiryNanos = leaseExpiryNanos;
-        runClock = new PauseAwareClock(clock, THRESHOLDS.tickNanos());
+        runClock = new PauseAwareClock(clock::getNanos, THRESHOLDS.tickNanos());
         peers = new PeerGroup(gatewayId, clock, this::expireShares, sender, sessions.values());
         shareStartNanos = clock.getNanos() + THRESHOLDS.getReclaimNanos();
     }

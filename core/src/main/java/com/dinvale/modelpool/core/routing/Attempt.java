@@ -249,7 +249,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     private void setTimeout(long timeoutNanos, Runnable task) {
         cancelTimeout();
         if (route.hedging && isPending()) {
-            timer = model.gateway.scheduleTimeout(timeoutNanos, task);
+            timer = model.gateway.replyTimeouts.schedule(timeoutNanos, task);
         }
     }
 

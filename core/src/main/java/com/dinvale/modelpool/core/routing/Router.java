@@ -204,6 +204,5 @@ public final class Router<P> {
     /** Stops the periodic timers. */
     public void close() {
         shared.demand().close();
-        context.close();
     }
 }

@@ -166,7 +166,7 @@ final class WorkerSession<P> {
         long sinceNanos = context.scheduler.getNanos();
         sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createId())));
         livenessTimer.cancel();
-        livenessTimer = context.scheduleTimeout(THRESHOLDS.silenceTimeoutNanos(), () -> {
+        livenessTimer = context.linkTimeouts.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
             awaitingLiveness = false;
             if (isSilentSince(sinceNanos - 1)) {
                 onDead.run();

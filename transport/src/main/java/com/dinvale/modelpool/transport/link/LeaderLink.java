@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.transport.link;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
@@ -18,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A worker's or gateway's link to the leading controller. It finds the leader, sends heartbeats, and looks again when the
- * leader is silent. Timeouts count timer ticks, so a pause of this process does not run them down. Confined to the
- * transport's event loop.
+ * leader is silent. Confined to the transport's event loop.
  */
 public final class LeaderLink implements AutoCloseable {
     public static final long HEARTBEAT_NANOS = 250_000_000;
@@ -27,8 +27,8 @@ public final class LeaderLink implements AutoCloseable {
     /** The leader must send a message at least this often. */
     public static final long LEADER_HEARTBEAT_NANOS = 500_000_000;
 
-    private static final int WELCOME_TIMEOUT_TICKS = 4;
-    private static final int SILENCE_TIMEOUT_TICKS = 7;
+    private static final long WELCOME_TIMEOUT_NANOS = 2 * LEADER_HEARTBEAT_NANOS;
+    private static final long SILENCE_TIMEOUT_NANOS = 3 * LEADER_HEARTBEAT_NANOS + HEARTBEAT_NANOS;
     private static final long REDIRECT_DELAY_NANOS = 20_000_000;
 
     /** The leader gives a worker up 100 ms after its link has closed, so the first dial is sooner. */
@@ -63,6 +63,7 @@ public final class LeaderLink implements AutoCloseable {
     private final Transport transport;
     private final List<Address> controllers;
     private final Listener listener;
+    private final PauseAwareClock clock;
     private final Scheduler.Timer ticker;
     private @Nullable Session session;
     private int controllerIndex;
@@ -77,6 +78,7 @@ public final class LeaderLink implements AutoCloseable {
         this.controllers = List.copyOf(controllers);
         this.listener = listener;
         controllerIndex = ThreadLocalRandom.current().nextInt(controllers.size());
+        clock = new PauseAwareClock(transport.getLoop()::getNanos, HEARTBEAT_NANOS);
         ticker = transport.getLoop().scheduleRepeating(HEARTBEAT_NANOS, this::onTick);
         dialController(null);
     }
@@ -116,7 +118,8 @@ public final class LeaderLink implements AutoCloseable {
         if (session == null) {
             return;
         }
-        if (++session.silentTicks > (session.welcomed ? SILENCE_TIMEOUT_TICKS : WELCOME_TIMEOUT_TICKS)) {
+        if (clock.getNanos() - session.heardNanos
+                > (session.welcomed ? SILENCE_TIMEOUT_NANOS : WELCOME_TIMEOUT_NANOS)) {
             session.endSession(null, "the controller is silent");
         } else {
             send(NodeMessage.newBuilder());
@@ -128,7 +131,7 @@ public final class LeaderLink implements AutoCloseable {
         private @Nullable Link<NodeMessage> link;
         private boolean welcomed;
         private boolean ended;
-        private int silentTicks;
+        private long heardNanos = clock.getNanos();
 
         Session(Address address) {
             this.address = address;
@@ -142,7 +145,7 @@ public final class LeaderLink implements AutoCloseable {
             }
             link = opened;
             failedDialCount = 0;
-            silentTicks = 0;
+            heardNanos = clock.getNanos();
             opened.send(NodeMessage.newBuilder()
                     .setHello(listener.createHello())
                     .setPolicyRevision(listener.getPolicyRevision())
@@ -151,7 +154,7 @@ public final class LeaderLink implements AutoCloseable {
 
         @Override
         public void onMessage(ControllerMessage message, ByteBuf payload) {
-            silentTicks = 0;
+            heardNanos = clock.getNanos();
             switch (message.getBodyCase()) {
                 case WELCOME -> {
                     welcomed = true;

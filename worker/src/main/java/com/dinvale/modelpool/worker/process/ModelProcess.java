@@ -58,8 +58,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable MemoryLimit memoryLimit;
     private @Nullable RequestRunner runner;
     private long handOverNanos;
-    private long loadTicks;
-    private int stoppedTicks;
+    private long loadingNanos;
+    private long stoppedNanos;
 
     ModelProcess(
             ProcessContext context, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
@@ -297,10 +297,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         }
     }
 
-    /** Runs once per tick of the watchdog. */
-    void checkHealth() {
+    /** {@code elapsedNanos} is the time since the previous check, without pauses of the worker. */
+    void checkHealth(long elapsedNanos) {
         if (state == State.STOPPED || (runner != null && runner.isProcessSuspended())) {
-            stoppedTicks = 0;
+            stoppedNanos = 0;
             return;
         }
         String status = child.readStatus();
@@ -308,13 +308,12 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         if (state == State.READY && memoryLimit != null) {
             events.onMemoryPeak(Math.max(programBytes, memoryLimit.parsePeakBytes(status)));
         }
-        stoppedTicks = ProcessTree.isStopped(status) ? stoppedTicks + 1 : 0;
-        String cause = runner == null ? null : runner.checkRequests();
-        if (stoppedTicks >= LIMITS.stoppedTicks()) {
+        stoppedNanos = ProcessTree.isStopped(status) ? stoppedNanos + elapsedNanos : 0;
+        loadingNanos += artifact == null ? 0 : elapsedNanos;
+        String cause = runner == null ? null : runner.checkRequests(elapsedNanos);
+        if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
             cause = "the model process is stopped by a signal";
-        } else if (runner == null
-                && artifact != null
-                && ++loadTicks * LIMITS.tickNanos() > context.loadTimeout().toNanos()) {
+        } else if (runner == null && loadingNanos > context.loadTimeout().toNanos()) {
             cause = "the load has not finished within --load-timeout of "
                     + context.loadTimeout().toSeconds() + " s";
         }

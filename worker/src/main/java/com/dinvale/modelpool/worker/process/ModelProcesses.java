@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
@@ -39,6 +40,7 @@ public final class ModelProcesses implements AutoCloseable {
     private final Map<Long, ModelProcess> processesByLaunchId = new LinkedHashMap<>();
     private final Channel listener;
     private final int directoryDescriptor;
+    private final PauseAwareClock watchdogClock;
     private final Scheduler.Timer watchdog;
     private long nextLaunchId = 1;
 
@@ -61,9 +63,13 @@ public final class ModelProcesses implements AutoCloseable {
         launcher.execute(Linux::disableTimerSlack);
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
-        watchdog = loop.scheduleRepeating(
-                ProcessLimits.DEFAULT.tickNanos(),
-                () -> List.copyOf(processesByLaunchId.values()).forEach(ModelProcess::checkHealth));
+        watchdogClock = new PauseAwareClock(loop::getNanos, ProcessLimits.DEFAULT.tickNanos());
+        watchdog = loop.scheduleRepeating(ProcessLimits.DEFAULT.tickNanos(), this::checkProcesses);
+    }
+
+    private void checkProcesses() {
+        long elapsedNanos = watchdogClock.takeElapsedNanos();
+        List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
     }
 
     private Channel listen(String socketPath) {

@@ -37,7 +37,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private long deadlineNanos;
     private int requestedThreadCount;
-    private int threadWaitTicks;
+    private long threadWaitNanos;
 
     /**
      * @param threads one for each slot; this runner adds to and removes from the list
@@ -170,7 +170,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** The process has started a thread that this runner asked for, and that is in its list of threads. */
     void onThreadAdded() {
         requestedThreadCount--;
-        threadWaitTicks = 0;
+        threadWaitNanos = 0;
         detachOverdueRequests();
     }
 
@@ -194,14 +194,16 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
     @Nullable
-    String checkRequests() {
-        if (requestedThreadCount > 0 && ++threadWaitTicks > LIMITS.newThreadTicks()) {
+    String checkRequests(long elapsedNanos) {
+        threadWaitNanos += requestedThreadCount > 0 ? elapsedNanos : 0;
+        if (threadWaitNanos > LIMITS.newThreadTimeoutNanos()) {
             return "the model process ignores the cancellation of a request";
         }
         int detachedCount = 0;
         for (Request request : requests) {
+            request.remainingDetachedNanos -= elapsedNanos;
             if (!request.isAttached()
-                    && (++detachedCount > LIMITS.maxDetachedCount() || --request.remainingTicks < 0)) {
+                    && (++detachedCount > LIMITS.maxDetachedCount() || request.remainingDetachedNanos < 0)) {
                 return "the model process does not end " + countDetached() + " cancelled requests";
             }
         }
@@ -240,7 +242,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         final long startNanos = context.loop().getNanos();
         long cpuNanos;
         boolean overdue;
-        int remainingTicks;
+        long remainingDetachedNanos;
 
         Request(RequestThread thread, ByteBuf input, Completion<ByteBuf> completion) {
             this.thread = thread;
@@ -300,7 +302,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         void detach() {
             thread.state = State.DETACHED;
-            remainingTicks = ThreadLocalRandom.current().nextInt(LIMITS.detachedTicks(), 2 * LIMITS.detachedTicks());
+            remainingDetachedNanos = ThreadLocalRandom.current()
+                    .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos());
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             context.isolation().setAffinity(thread.threadId, new BitSet());
             context.affinityUpdater().run();

@@ -3,7 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
-import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -24,7 +24,7 @@ public final class WorkerTracker {
     private final ClusterState state;
     private final EventLog events;
     private final AssignmentQueue assignments;
-    private final Scheduler livenessClock;
+    private final PauseAwareClock livenessClock;
     private final long term;
     private long lastJoinNanos;
     private boolean capacityAdded;
@@ -32,7 +32,8 @@ public final class WorkerTracker {
     private boolean gatewaysImpaired;
 
     /** {@code livenessClock} stands still while this process cannot read the workers' messages. */
-    public WorkerTracker(ClusterState state, StateWriter writer, EventLog events, Scheduler livenessClock, long term) {
+    public WorkerTracker(
+            ClusterState state, StateWriter writer, EventLog events, PauseAwareClock livenessClock, long term) {
         this.state = state;
         this.events = events;
         this.livenessClock = livenessClock;

@@ -3,13 +3,12 @@ package com.dinvale.modelpool.core.routing.state;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
-import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.PauseAwareScheduler;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** The clocks, the policy and the measurements that all models and workers of one router share. */
 public final class RoutingContext {
@@ -21,8 +20,11 @@ public final class RoutingContext {
     /** From a dispatch to its start notice, and the transit time of a result. */
     public final DurationEstimator roundTrip = new DurationEstimator();
 
-    /** Ticks only in a gateway that has needed it. */
-    private @Nullable PauseAwareClock pauseAwareClock;
+    /** For the timeouts of replies, which may be unread in a socket after this gateway has been paused. */
+    public final Scheduler replyTimeouts;
+
+    /** The same for the silence of links. Some link is always being probed, so this one has a long period. */
+    public final Scheduler linkTimeouts;
 
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private List<String> gatewayIds = List.of();
@@ -31,20 +33,8 @@ public final class RoutingContext {
         this.scheduler = scheduler;
         this.random = random;
         this.gatewayId = gatewayId;
-    }
-
-    /** Schedules a timeout of a worker, whose replies may be unread in a socket after this gateway has been paused. */
-    public Scheduler.Timer scheduleTimeout(long timeoutNanos, Runnable task) {
-        if (pauseAwareClock == null) {
-            pauseAwareClock = new PauseAwareClock(scheduler, THRESHOLDS.clockPeriodNanos());
-        }
-        return pauseAwareClock.schedule(timeoutNanos, task);
-    }
-
-    public void close() {
-        if (pauseAwareClock != null) {
-            pauseAwareClock.close();
-        }
+        replyTimeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.clockPeriodNanos());
+        linkTimeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.reportIntervalNanos());
     }
 
     public PolicySnapshot getPolicy() {
