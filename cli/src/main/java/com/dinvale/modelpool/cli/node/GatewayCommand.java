@@ -50,7 +50,7 @@ public final class GatewayCommand extends NodeCommand {
     @Option(
             names = "--io-threads",
             paramLabel = "COUNT",
-            description = "Threads for large and refused requests of models that are not critical"
+            description = "Threads for large requests of models that are not critical"
                     + " (default: one per CPU, at most 4).")
     int ioThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
 

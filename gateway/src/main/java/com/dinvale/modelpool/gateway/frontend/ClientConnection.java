@@ -185,9 +185,9 @@ final class ClientConnection implements Executor {
         protocol.failCalls();
     }
 
-    /** Called once per call, as soon as it is known to be large, refused or neither. */
-    void recordCall(boolean critical, long bodyBytes, boolean refused) {
-        classifier.recordCall(critical, bodyBytes, refused);
+    /** Called once per call, as soon as it is known to be large or small. */
+    void recordCall(boolean critical, long bodyBytes) {
+        classifier.recordCall(critical, bodyBytes);
     }
 
     /** Leaves the routing loop or a handshake loop, or changes between critical and bulk, unless a write is pending. */

@@ -143,7 +143,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@code policy} may be outdated. */
     private void denyCall(PolicySnapshot policy, Failure denial) {
         state.invalidRequestCount.increment();
-        classifyCall(true);
+        classifyCall();
         phase = Phase.CONFIRMING_DENIAL;
         endBackendCall(denial);
         releaseMemory();
@@ -158,7 +158,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             return;
         }
         if (body.getAnnouncedBytes() != RequestBody.UNKNOWN_LENGTH) {
-            classifyCall(false);
+            classifyCall();
         }
         startBackendCall(true);
     }
@@ -169,10 +169,10 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         started.start(early);
     }
 
-    private void classifyCall(boolean refused) {
+    private void classifyCall() {
         if (!classified) {
             classified = true;
-            connection.recordCall(isCritical(), Math.max(body.getAnnouncedBytes(), body.getReceivedBytes()), refused);
+            connection.recordCall(isCritical(), Math.max(body.getAnnouncedBytes(), body.getReceivedBytes()));
         }
     }
 
@@ -201,7 +201,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             return;
         }
         if (receivedBytes > Limits.INLINE_BYTES) {
-            classifyCall(false);
+            classifyCall();
             if (modelName.isEmpty()) {
                 allowBody(false);
             }
@@ -280,7 +280,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private void decodeIfAdmitted() {
         if (admitted && phase == Phase.AWAITING_ADMISSION) {
             phase = Phase.PROCESSING;
-            classifyCall(false);
+            classifyCall();
             runStep(Step.DECODE_INPUTS, isBufferSmall() || codec.sharesAllContents());
         }
     }
@@ -312,7 +312,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         resultDigest = digest;
         codec.setTrace(trace);
         if (!isBufferSmall()) {
-            connection.recordCall(isCritical(), outputs.readableBytes(), false);
+            connection.recordCall(isCritical(), outputs.readableBytes());
         }
         runStep(Step.ENCODE_REPLY, isBufferSmall());
     }
@@ -459,9 +459,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (hasReplied()) {
             return;
         }
-        boolean refused = failure.reason().getOutcome() != Outcome.FALLBACK;
-        classifyCall(refused);
-        connection.recordRefusalRead(refused);
+        classifyCall();
+        connection.recordRefusalRead(failure.reason().getOutcome() != Outcome.FALLBACK);
         phase = Phase.WRITING;
         endBackendCall(failure);
         releaseMemory();

@@ -8,22 +8,19 @@ import com.dinvale.modelpool.gateway.frontend.codec.Limits;
  */
 final class TrafficClassifier {
     enum TrafficClass {
-        /** Small admitted calls, which cost less than passing them between threads. They stay on the routing loop. */
+        /** Small calls, admitted or refused, which cost less than passing them between threads. They use the routing loop. */
         LIGHT,
-        /** Large or refused calls of critical models. */
+        /** Large calls of critical models. */
         CRITICAL,
-        /** Large or refused calls of other models, and connections that have had no call yet. */
+        /** Large calls of other models, and connections that have had no call yet. */
         BULK
     }
 
     /** The weight of a new call in the means. */
     private static final double GAIN = 1.0 / 16;
 
-    /** One large call, or two refusals in a row, raise the mean above this. */
-    private static final double HEAVY_MEAN_BYTES = GAIN * Limits.INLINE_BYTES;
-
     /** Dozens of light calls in a row lower the mean to this, so a connection does not move for every call. */
-    private static final double LIGHT_MEAN_BYTES = HEAVY_MEAN_BYTES / 8;
+    private static final double LIGHT_MEAN_BYTES = GAIN * Limits.INLINE_BYTES / 8;
 
     /** Other models may have this share of the bytes of a connection on a critical loop. */
     private static final double MAX_BULK_SHARE = 0.2;
@@ -38,14 +35,14 @@ final class TrafficClassifier {
         this.multiplexed = multiplexed;
     }
 
-    void recordCall(boolean critical, long bodyBytes, boolean refused) {
-        double weightBytes = bodyBytes > Limits.INLINE_BYTES ? (double) bodyBytes : refused ? Limits.INLINE_BYTES : 0;
+    void recordCall(boolean critical, long bodyBytes) {
+        double weightBytes = bodyBytes > Limits.INLINE_BYTES ? (double) bodyBytes : 0;
         criticalMeanBytes += GAIN * ((critical ? weightBytes : 0) - criticalMeanBytes);
         bulkMeanBytes += GAIN * ((critical ? 0 : weightBytes) - bulkMeanBytes);
         double meanBytes = criticalMeanBytes + bulkMeanBytes;
         if (meanBytes < LIGHT_MEAN_BYTES) {
             trafficClass = TrafficClass.LIGHT;
-        } else if (weightBytes > 0 && (meanBytes > HEAVY_MEAN_BYTES || trafficClass != TrafficClass.LIGHT)) {
+        } else if (weightBytes > 0) {
             boolean mostlyCritical = multiplexed ? bulkMeanBytes <= MAX_BULK_SHARE * meanBytes : critical;
             trafficClass = mostlyCritical ? TrafficClass.CRITICAL : TrafficClass.BULK;
         }

@@ -61,8 +61,16 @@ class ConnectionPlacementTest {
         waitForLoop(fixture.ioLoops.getBulkLoops());
         sendRequests("echo", SMALL, 200);
         waitForLoop(List.of(fixture.loop));
-        sendRequests("QUOTA_EXCEEDED", SMALL, 2);
+        sendRequests("QUOTA_EXCEEDED", LARGE, 1);
         waitForLoop(fixture.ioLoops.getBulkLoops());
+    }
+
+    @Test
+    void smallRefusalsLeaveTheConnectionOnTheRoutingLoop() throws IOException {
+        sendRequests("echo", SMALL, 1);
+        waitForLoop(List.of(fixture.loop));
+        sendRequests("QUOTA_EXCEEDED", SMALL, 100);
+        assertThat(fixture.state.connections.iterator().next().getLoop().loop).isSameAs(fixture.loop);
     }
 
     @Test
