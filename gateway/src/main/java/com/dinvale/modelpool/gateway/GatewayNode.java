@@ -5,7 +5,7 @@ import com.dinvale.modelpool.gateway.backend.RoutingBackend;
 import com.dinvale.modelpool.gateway.backend.RoutingMetrics;
 import com.dinvale.modelpool.gateway.coordination.GatewayCoordination;
 import com.dinvale.modelpool.gateway.frontend.Frontend;
-import com.dinvale.modelpool.gateway.frontend.Warmup;
+import com.dinvale.modelpool.gateway.frontend.WarmUp;
 import com.dinvale.modelpool.gateway.telemetry.AccessLog;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.gateway.telemetry.CallSpans;
@@ -88,10 +88,10 @@ public final class GatewayNode implements RunningNode {
         Thread.ofPlatform()
                 .name("warm-up-client")
                 .daemon()
-                .start(() -> Warmup.runWarmup(
+                .start(() -> WarmUp.runWarmUp(
                         node.security(),
                         settings.routing(),
-                        settings.warmupLimit(),
+                        settings.warmUpLimit(),
                         () -> loop.execute(backend::markWarmedUp)));
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
     }

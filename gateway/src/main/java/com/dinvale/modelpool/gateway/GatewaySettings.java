@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param exportsSpans whether the {@code OTEL_*} variables ask for spans
  * @param drainDelay how long the gateway serves while it is unready, after SIGTERM
  * @param drainTimeout the longest wait for admitted requests after SIGTERM
- * @param warmupLimit the longest time spent on compiling the request path before the gateway is ready
+ * @param warmUpLimit the longest time spent on compiling the request path before the gateway is ready
  */
 public record GatewaySettings(
         int grpcPort,
@@ -33,4 +33,4 @@ public record GatewaySettings(
         boolean exportsSpans,
         Duration drainDelay,
         Duration drainTimeout,
-        Duration warmupLimit) {}
+        Duration warmUpLimit) {}

@@ -100,7 +100,7 @@ public final class GatewayCommand extends NodeCommand {
             paramLabel = "DURATION",
             description = "Longest time spent on compiling the request path before the gateway is ready; the rest"
                     + " follows in the background. 0s skips both (default: 3s).")
-    Duration warmupLimit = Duration.ofSeconds(3);
+    Duration warmUpLimit = Duration.ofSeconds(3);
 
     public GatewayCommand() {
         super(NodeRole.GATEWAY);
@@ -127,7 +127,7 @@ public final class GatewayCommand extends NodeCommand {
                         SPAN_VARIABLES.stream().anyMatch(System.getenv()::containsKey),
                         drainDelay,
                         drainTimeout,
-                        warmupLimit));
+                        warmUpLimit));
     }
 
     private KeyMode selectKeyMode(NodeSettings settings) {

@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
  * loopback traffic that never reaches the pool (journal/gateway-warm-up.md). What is left at the time limit runs slowly
  * while the gateway serves, because live traffic does not compile the refusals that the first overload needs.
  */
-public final class Warmup {
+public final class WarmUp {
     static final Address LOOPBACK = new Address("127.0.0.1", 0);
-    private static final Logger LOG = LoggerFactory.getLogger(Warmup.class);
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     /** Each batch has one REST request, so this is above the 5,000 calls after which HotSpot's C2 compiles a method. */
     private static final int BATCH_COUNT = 12_000;
 
@@ -47,7 +47,7 @@ public final class Warmup {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final int LARGE_ELEMENT_BYTES = 100 << 10;
     private static final List<String> MODELS =
-            List.of(WarmupPool.CRITICAL_MODEL, WarmupPool.SHARED_MODEL, WarmupPool.REFUSED_MODEL);
+            List.of(WarmUpPool.CRITICAL_MODEL, WarmUpPool.SHARED_MODEL, WarmUpPool.REFUSED_MODEL);
 
     private final List<byte[]> grpcMessages = new ArrayList<>();
     private final List<byte[]> restRequests = new ArrayList<>();
@@ -60,16 +60,16 @@ public final class Warmup {
     private int batchCount;
     private int resultCount;
 
-    private Warmup(Duration timeLimit, int maxBatchCount) {
+    private WarmUp(Duration timeLimit, int maxBatchCount) {
         this.maxBatchCount = maxBatchCount;
         endNanos = System.nanoTime() + timeLimit.plus(MAX_BACKGROUND_TIME).toNanos();
         for (String model : MODELS) {
-            largeGrpcMessages.add(WarmupClient.createGrpcMessage(model, LARGE_ELEMENT_BYTES, false));
-            largeRestRequests.add(WarmupClient.createRestRequest(model, LARGE_ELEMENT_BYTES, true));
+            largeGrpcMessages.add(WarmUpClient.createGrpcMessage(model, LARGE_ELEMENT_BYTES, false));
+            largeRestRequests.add(WarmUpClient.createRestRequest(model, LARGE_ELEMENT_BYTES, true));
             for (int variant = 0; variant < 4; variant++) {
                 int elementBytes = variant < 2 ? 2048 : 60;
-                grpcMessages.add(WarmupClient.createGrpcMessage(model, elementBytes, variant % 2 == 0));
-                restRequests.add(WarmupClient.createRestRequest(model, elementBytes, variant % 2 == 0));
+                grpcMessages.add(WarmUpClient.createGrpcMessage(model, elementBytes, variant % 2 == 0));
+                restRequests.add(WarmUpClient.createRestRequest(model, elementBytes, variant % 2 == 0));
             }
         }
     }
@@ -78,41 +78,41 @@ public final class Warmup {
      * Calls {@code onReady} once, after {@code timeLimit} at most, and blocks for up to a minute more. Returns the
      * number of results. A failure is only logged.
      */
-    public static int runWarmup(Security security, RoutingOptions options, Duration timeLimit, Runnable onReady) {
-        return runWarmup(security, options, timeLimit, BATCH_COUNT, onReady);
+    public static int runWarmUp(Security security, RoutingOptions options, Duration timeLimit, Runnable onReady) {
+        return runWarmUp(security, options, timeLimit, BATCH_COUNT, onReady);
     }
 
-    static int runWarmup(
+    static int runWarmUp(
             Security security, RoutingOptions options, Duration timeLimit, int maxBatchCount, Runnable onReady) {
         if (!timeLimit.isPositive()) {
             onReady.run();
             return 0;
         }
         long startNanos = System.nanoTime();
-        Warmup warmup = new Warmup(timeLimit, maxBatchCount);
-        CompletableFuture<Void> reported = warmup.ready
+        WarmUp warmUp = new WarmUp(timeLimit, maxBatchCount);
+        CompletableFuture<Void> reported = warmUp.ready
                 .completeOnTimeout(true, timeLimit.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(onReady);
         try (NodeLoop loop = new NodeLoop("warm-up", Thread.MIN_PRIORITY);
                 IoLoops ioLoops = IoLoops.startLoops(loop, 0, 1)) {
-            WarmupPool pool = loop.callAndWait(() -> new WarmupPool(new Transport(loop, Security.LOOPBACK), options));
+            WarmUpPool pool = loop.callAndWait(() -> new WarmUpPool(new Transport(loop, Security.LOOPBACK), options));
             try (Frontend frontend = Frontend.start(
                     new Transport(loop, security, ioLoops),
                     pool.getBackend(),
                     new Frontend.Settings(LOOPBACK, LOOPBACK, KeyMode.OPTIONAL, Duration.ZERO),
                     new NodeEndpoints(security, () -> true, registry -> {}))) {
-                warmup.sendTraffic(createSocketFactory(security), frontend);
+                warmUp.sendTraffic(createSocketFactory(security), frontend);
             } finally {
                 loop.execute(pool::close);
             }
         } catch (IOException | Http2Exception | RuntimeException e) {
             LOG.warn("the warm-up ended early, so the first requests may be slow", e);
         }
-        warmup.ready.complete(true);
+        warmUp.ready.complete(true);
         reported.join();
         LOG.info(
-                "warmed up with {} results in {} ms", warmup.resultCount, (System.nanoTime() - startNanos) / 1_000_000);
-        return warmup.resultCount;
+                "warmed up with {} results in {} ms", warmUp.resultCount, (System.nanoTime() - startNanos) / 1_000_000);
+        return warmUp.resultCount;
     }
 
     private static SocketFactory createSocketFactory(Security security) {
@@ -134,7 +134,7 @@ public final class Warmup {
 
     private void sendTraffic(SocketFactory sockets, Frontend frontend) throws IOException, Http2Exception {
         while (!isFinished()) {
-            try (WarmupClient client = new WarmupClient(sockets, frontend, READ_TIMEOUT)) {
+            try (WarmUpClient client = new WarmUpClient(sockets, frontend, READ_TIMEOUT)) {
                 do {
                     long batchStartNanos = System.nanoTime();
                     for (int count = 1 + random.nextInt(4); count > 0; count--) {

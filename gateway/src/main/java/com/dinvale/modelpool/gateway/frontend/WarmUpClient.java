@@ -27,7 +27,7 @@ import java.util.Set;
 import javax.net.SocketFactory;
 
 /** Sends a front end the kinds of request that it will get, over one blocking connection for each protocol. */
-final class WarmupClient implements AutoCloseable {
+final class WarmUpClient implements AutoCloseable {
 
     private static final int FRAME_BYTES = 16384;
     private static final int WINDOW_BYTES = 1 << 30;
@@ -42,7 +42,7 @@ final class WarmupClient implements AutoCloseable {
     private final Set<Integer> pendingStreamIds = new HashSet<>();
     private int nextStreamId = 1;
 
-    WarmupClient(SocketFactory sockets, Frontend frontend, Duration readTimeout) throws IOException {
+    WarmUpClient(SocketFactory sockets, Frontend frontend, Duration readTimeout) throws IOException {
         rest = connect(sockets, frontend.getHttpPort(), readTimeout);
         grpc = connect(sockets, frontend.getGrpcPort(), readTimeout);
         restInput = new DataInputStream(new BufferedInputStream(rest.getInputStream()));
@@ -54,7 +54,7 @@ final class WarmupClient implements AutoCloseable {
     }
 
     private static Socket connect(SocketFactory sockets, int port, Duration readTimeout) throws IOException {
-        Socket socket = sockets.createSocket(Warmup.LOOPBACK.host(), port);
+        Socket socket = sockets.createSocket(WarmUp.LOOPBACK.host(), port);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(Math.clamp(readTimeout.toMillis(), 1, Integer.MAX_VALUE));
         return socket;

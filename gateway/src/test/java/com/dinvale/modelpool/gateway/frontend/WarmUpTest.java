@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class WarmupTest {
+class WarmUpTest {
     private static final RoutingOptions OPTIONS = RoutingOptions.createDefault("gateway");
 
     private final AtomicInteger readyCount = new AtomicInteger();
@@ -28,14 +28,14 @@ class WarmupTest {
                         NodeRole.GATEWAY, List.of("gateway.invalid"), Duration.ofDays(1), directory.resolve("gateway"));
         Security security = tls ? new Security(directory.resolve("gateway"), false) : Security.LOOPBACK;
         // About 2,500 of the requests are for models that serve.
-        assertThat(Warmup.runWarmup(security, OPTIONS, Duration.ofMinutes(2), 1100, readyCount::incrementAndGet))
+        assertThat(WarmUp.runWarmUp(security, OPTIONS, Duration.ofMinutes(2), 1100, readyCount::incrementAndGet))
                 .isGreaterThan(500);
         assertThat(readyCount).hasValue(1);
     }
 
     @Test
     void reportsReadinessOnceAtTheTimeLimitAndContinues() {
-        assertThat(Warmup.runWarmup(Security.LOOPBACK, OPTIONS, Duration.ofNanos(1), 100, readyCount::incrementAndGet))
+        assertThat(WarmUp.runWarmUp(Security.LOOPBACK, OPTIONS, Duration.ofNanos(1), 100, readyCount::incrementAndGet))
                 .isGreaterThan(50);
         assertThat(readyCount).hasValue(1);
     }

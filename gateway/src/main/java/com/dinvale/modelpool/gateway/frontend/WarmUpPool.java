@@ -46,7 +46,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the rest of a pool during the warm-up: a fixed policy, and workers on loopback that run no model. */
-final class WarmupPool implements RouterHost<ByteBuf>, ByteBufPayloads {
+final class WarmUpPool implements RouterHost<ByteBuf>, ByteBufPayloads {
     static final String CRITICAL_MODEL = "warm-up-critical";
     static final String SHARED_MODEL = "warm-up-shared";
     /** Its quota refuses nearly every request. */
@@ -60,7 +60,7 @@ final class WarmupPool implements RouterHost<ByteBuf>, ByteBufPayloads {
     private final Scheduler scheduler;
     private final RoutingBackend backend;
     private final ByteBuf outputs;
-    private final WarmupQuota quota;
+    private final WarmUpQuota quota;
     private final PolicySnapshot policy = new PolicySnapshot(Policy.newBuilder()
             .setClusterId("warm-up")
             .setRevision(1)
@@ -69,15 +69,15 @@ final class WarmupPool implements RouterHost<ByteBuf>, ByteBufPayloads {
                     .setReserveSlots(WORKER_COUNT * SLOT_COUNT / 2.0))
             .addModels(createModel(SHARED_MODEL))
             .addModels(createModel(REFUSED_MODEL).setQuotaRate(20).setQuotaBurst(4))
-            .addAllGateways(WarmupQuota.GATEWAY_IDS.stream()
+            .addAllGateways(WarmUpQuota.GATEWAY_IDS.stream()
                     .map(id -> GatewayMember.newBuilder().setId(id).build())
                     .toList())
             .build());
 
     /** The workers' listeners close with the loop of {@code transport}. */
-    WarmupPool(Transport transport, RoutingOptions options) {
+    WarmUpPool(Transport transport, RoutingOptions options) {
         scheduler = transport.getLoop();
-        quota = new WarmupQuota(scheduler, policy);
+        quota = new WarmUpQuota(scheduler, policy);
         List<Tensor> tensors =
                 List.of(Tensor.createBytes("output", Digests.getHex(DIGEST).getBytes(US_ASCII)));
         ByteBuffer encoded = ByteBuffer.allocate(TensorBatch.getEncodedSize(tensors));
@@ -87,11 +87,11 @@ final class WarmupPool implements RouterHost<ByteBuf>, ByteBufPayloads {
         for (int index = 0; index < WORKER_COUNT; index++) {
             String workerId = "warm-up-" + index;
             int port = LinkProtocol.createDispatch()
-                    .listen(transport, Warmup.LOOPBACK, () -> new Worker(workerId))
+                    .listen(transport, WarmUp.LOOPBACK, () -> new Worker(workerId))
                     .getPort();
             directory.addAdded(WorkerAddress.newBuilder()
                     .setWorkerId(workerId)
-                    .setLinkAddress(new Address(Warmup.LOOPBACK.host(), port).toString()));
+                    .setLinkAddress(new Address(WarmUp.LOOPBACK.host(), port).toString()));
         }
         backend =
                 new RoutingBackend(transport, new Router<>(scheduler, new SplittableRandom(), this, options), _ -> {});

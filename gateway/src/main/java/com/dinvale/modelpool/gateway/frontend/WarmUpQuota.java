@@ -9,7 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 
 /** The quota managers of two gateways that take requests in turn, so that an aggregator and a lender both run. */
-final class WarmupQuota {
+final class WarmUpQuota {
     static final List<String> GATEWAY_IDS = List.of("warm-up-0", "warm-up-1");
 
     private static final long TICK_NANOS = 100_000_000;
@@ -19,7 +19,7 @@ final class WarmupQuota {
     private int requestCount;
 
     /** {@code policy} must list {@link #GATEWAY_IDS} as its gateways. */
-    WarmupQuota(Scheduler scheduler, PolicySnapshot policy) {
+    WarmUpQuota(Scheduler scheduler, PolicySnapshot policy) {
         this.scheduler = scheduler;
         managers = GATEWAY_IDS.stream()
                 .map(id -> new QuotaManager(
