@@ -57,7 +57,10 @@ public final class ModelCommand {
             "-XX:Tier4InvocationThreshold=100000",
             "-XX:Tier4MinInvocationThreshold=100000",
             "-XX:Tier4CompileThreshold=1000000",
-            "-XX:Tier4BackEdgeThreshold=100000000");
+            "-XX:Tier4BackEdgeThreshold=100000000",
+            // The warm-up input then compiles the intrinsic. Profiled code hashes 7 MB/s when several slots run it.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.001");
 
     /**
      * A program's supervisor runs most of its code once per request. With C2 that code would be interpreted for 200
