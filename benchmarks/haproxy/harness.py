@@ -149,6 +149,8 @@ def start_modelpool(session: Session, scenario: Scenario, cpus: Cpus, installati
                 "name": model["name"],
                 "priority": model["priority"],
                 "runtime": "synthetic",
+                # Below 32 MiB, a replica has no optimizing compiler, and hashes its inputs at 0.1 GB/s.
+                "memory": "64MiB",
                 "approved_digests": [run_modelpool("push", artifact).split()[0]],
                 "deadline": f"{model['deadline_ms']}ms",
                 "quota": {"rate": model["quota_rps"]},

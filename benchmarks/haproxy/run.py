@@ -20,6 +20,8 @@ from harness import REPOSITORY, Scenario, Session, create_parser, divide_cpus, f
 from partition import Proxies, start_partition
 
 GENERATOR_CPU_COUNT = 2
+# Leaves receipts and invoices the 32 MiB from which a replica hashes as fast as a static worker does.
+SIZE_SCALE = "1/16"
 
 
 def read_scenario(name: str) -> Scenario:
@@ -93,7 +95,7 @@ def main() -> None:
     scenario = read_scenario(options.scenario)
     with Session() as session:
         output = session.directory / "run"
-        command = [str(find_modelpool()), "bench", options.scenario, "--tls", "--compute=wait", "--size-scale=1/256"]
+        command = [str(find_modelpool()), "bench", options.scenario, "--tls", "--compute=wait", f"--size-scale={SIZE_SCALE}"]
         command += [f"--scale={options.scale}", f"--seed={options.seed}", f"--warm-up={options.warm_up}"]
         command += [f"--output={output}"]
         if options.system == "haproxy":
