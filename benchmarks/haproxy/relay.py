@@ -4,14 +4,19 @@
 The load is h2load's closed loop (Debian: nghttp2-client), which counts results but does not verify them. Behind the
 gateway are workers whose model only hashes; behind HAProxy is another that reads the body and answers. If those or h2load
 saturate first, the busy cores fall short of --gateway-cpus, and the rate per busy core is the figure to compare.
+A gateway is measured once its compilers are nearly idle. Until then they may use every CPU, which shortens the wait.
 """
 
 import argparse
 import json
+import os
 import re
 import struct
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from harness import (
     Cpus,
@@ -30,6 +35,8 @@ MODEL = "relay"
 LOAD_CPU_COUNT = 3
 WORKER_COUNT, WORKER_SLOTS = 6, 16
 REQUESTS_IN_FLIGHT = 48
+WARM_UP_ROUND_SECONDS, MAX_WARM_UP_ROUNDS = 3, 40
+MAX_COMPILER_SHARE = 0.03
 
 
 @dataclass(frozen=True)
@@ -82,7 +89,28 @@ def start_haproxy(session: Session, cpus: Cpus, options: argparse.Namespace) -> 
     return proxies.wait_for_server([port], groups)
 
 
-def measure_relay(session: Session, server: Server, cpus: Cpus, request: Request, warm_up_seconds: int) -> str:
+def pin_compilers(pid: int, cpus: list[int]) -> dict[int, float]:
+    """Moves a JVM's compiler threads to cpus, and returns the CPU seconds of each by thread id."""
+    cpu_seconds = {}
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if "CompilerThre" in (thread / "comm").read_text():
+                os.sched_setaffinity(int(thread.name), cpus)
+                cpu_seconds[int(thread.name)] = int((thread / "schedstat").read_text().split()[0]) / 1e9
+    return cpu_seconds
+
+
+def warm_up_server(pid: int, cpus: Cpus, run_round: Callable[[], object]) -> None:
+    for _ in range(MAX_WARM_UP_ROUNDS):
+        before = pin_compilers(pid, cpus.load + cpus.front + cpus.back)
+        run_round()
+        after = pin_compilers(pid, cpus.front)
+        compiler_seconds = sum(seconds - before.get(thread_id, 0) for thread_id, seconds in after.items())
+        if compiler_seconds < MAX_COMPILER_SHARE * WARM_UP_ROUND_SECONDS:
+            return
+
+
+def measure_relay(session: Session, server: Server, cpus: Cpus, request: Request) -> str:
     body_file = session.directory / "body"
     body_file.write_bytes(request.body)
     url = f"https://{(server.grpc if request.uses_http2 else server.http)[0]}{request.path}"
@@ -102,7 +130,7 @@ def measure_relay(session: Session, server: Server, cpus: Cpus, request: Request
     result_bytes = run_h2load("--requests=1")[1]
     stream_count = 4 if request.uses_http2 else 1
     load = [f"--clients={REQUESTS_IN_FLIGHT // stream_count}", f"-m{stream_count}", f"--threads={len(cpus.load)}"]
-    run_h2load(*load, f"--duration={warm_up_seconds}")
+    warm_up_server(server.process_groups[0], cpus, lambda: run_h2load(*load, f"--duration={WARM_UP_ROUND_SECONDS}"))
     start, start_cpu_seconds = time.monotonic(), server.read_cpu_seconds()
     success_count, body_bytes = run_h2load(*load, "--duration=6")
     seconds, cpu_seconds = time.monotonic() - start, server.read_cpu_seconds() - start_cpu_seconds
@@ -116,7 +144,6 @@ def main() -> None:
     parser = create_parser(__doc__, 1)
     parser.add_argument("--payload-bytes", type=int, default=200_000)
     parser.add_argument("--priority", choices=("critical", "standard", "bulk"), default="bulk")
-    parser.add_argument("--warm-up", type=int, default=15, help="seconds of load before each of a gateway's figures")
     parser.add_argument("--forms", default="grpc,rest-binary,rest-json", help="HAProxy treats the last two alike")
     options = parser.parse_args()
     cpus = divide_cpus(LOAD_CPU_COUNT, options.gateway_cpus)
@@ -126,12 +153,11 @@ def main() -> None:
     requests = create_requests(options.payload_bytes)
     with Session() as session:
         if options.system == "haproxy":
-            server, warm_up_seconds = start_haproxy(session, cpus, options), 1
+            server = start_haproxy(session, cpus, options)
         else:
-            server, warm_up_seconds = start_modelpool(session, scenario, cpus, options.installation), options.warm_up
+            server = start_modelpool(session, scenario, cpus, options.installation)
         figures = [
-            f"| {form} {measure_relay(session, server, cpus, requests[form], warm_up_seconds)}"
-            for form in options.forms.split(",")
+            f"| {form} {measure_relay(session, server, cpus, requests[form])}" for form in options.forms.split(",")
         ]
     print(f"{options.system} cpus={options.gateway_cpus}", *figures)
 

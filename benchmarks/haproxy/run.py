@@ -95,7 +95,14 @@ def main() -> None:
     scenario = read_scenario(options.scenario)
     with Session() as session:
         output = session.directory / "run"
-        command = [str(find_modelpool()), "bench", options.scenario, "--tls", "--compute=wait", f"--size-scale={SIZE_SCALE}"]
+        command = [
+            str(find_modelpool()),
+            "bench",
+            options.scenario,
+            "--tls",
+            "--compute=wait",
+            f"--size-scale={SIZE_SCALE}",
+        ]
         command += [f"--scale={options.scale}", f"--seed={options.seed}", f"--warm-up={options.warm_up}"]
         command += [f"--output={output}"]
         if options.system == "haproxy":
