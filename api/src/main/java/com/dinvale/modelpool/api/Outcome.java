@@ -14,6 +14,7 @@ public enum Outcome {
     public static final String OUTCOME_HEADER = "modelpool-outcome";
     public static final String REASON_HEADER = "modelpool-reason";
     public static final String FALLBACK_HEADER = "modelpool-fallback";
+    public static final String DEGRADED_HEADER = "modelpool-degraded";
 
     private final String headerValue = name().toLowerCase(Locale.ROOT);
 

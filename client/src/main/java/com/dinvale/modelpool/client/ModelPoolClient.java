@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.client;
 
+import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
+
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -42,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ModelPoolClient implements AutoCloseable {
     private static final long MAX_BUFFER_BYTES = 256 << 20;
-    private static final int MAX_REQUEST_BYTES = 64 << 20;
 
     /** Compiled code outlives a client, so one complete warm-up serves the whole process. */
     private static volatile boolean warmedUp;

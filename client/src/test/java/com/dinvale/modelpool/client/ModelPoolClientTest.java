@@ -242,6 +242,18 @@ class ModelPoolClientTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"QUOTA_EXCEEDED", "WORKER_LOST"})
+    void avoidsAGatewayWhoseFailuresSayThatItIsDegraded(Reason reason) throws InterruptedException {
+        try (ModelPoolClient client = connectToBoth()) {
+            first.failure = new Failure(reason, reason.name(), "", 60_000, /* degraded= */ true);
+            for (int count = 0; count < 50; count++) {
+                assertThat(client.infer(REQUEST)).isInstanceOf(Result.class);
+            }
+            assertThat(first.arrivalNanos).hasSizeLessThan(10);
+        }
+    }
+
     @Test
     void retriesAnOverloadOnlyAfterItsPushbackAndWithinTheBudget() throws InterruptedException {
         first.failure = new Failure(Reason.QUOTA_EXCEEDED, "QUOTA_EXCEEDED", "", 50);

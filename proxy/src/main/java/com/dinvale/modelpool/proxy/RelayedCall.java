@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.proxy;
 
+import static com.dinvale.modelpool.api.pool.ModelSchema.MAX_REQUEST_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.Failure;
@@ -39,7 +40,7 @@ final class RelayedCall implements ReplyListener {
             Pattern.compile("/v2/models/([^/?]+)(?:/versions/[^/?]*)?/infer/?(?:\\?.*)?");
 
     /** A gateway's limit. */
-    private static final int MAX_BODY_BYTES = (64 << 20) + RequestHead.GRPC_PREFIX_BYTES;
+    private static final int MAX_BODY_BYTES = MAX_REQUEST_BYTES + RequestHead.GRPC_PREFIX_BYTES;
     /** A gateway's limit of 8 KiB, less room for the headers that the proxy adds or replaces. */
     private static final int MAX_HEADER_BYTES = 7680;
     /** What HTTP/2 counts for each header beside its text. */
@@ -129,7 +130,9 @@ final class RelayedCall implements ReplyListener {
 
     private boolean checkBodySize(long bodyBytes) {
         if (bodyBytes > MAX_BODY_BYTES) {
-            refuse(Reason.TOO_LARGE, "the body has at least " + bodyBytes + " bytes; the limit is " + (64 << 20));
+            refuse(
+                    Reason.TOO_LARGE,
+                    "the body has at least " + bodyBytes + " bytes; the limit is " + MAX_REQUEST_BYTES);
         }
         return bodyBytes <= MAX_BODY_BYTES;
     }

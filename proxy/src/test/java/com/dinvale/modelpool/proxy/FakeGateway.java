@@ -43,6 +43,8 @@ final class FakeGateway implements AutoCloseable {
     volatile boolean holding;
     /** The reason with which requests are refused, or null. */
     volatile String refusal;
+    /** Whether refusals say that the gateway is degraded. */
+    volatile boolean degraded;
 
     private final NodeLoop loop = new NodeLoop("fake-gateway");
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
@@ -135,6 +137,9 @@ final class FakeGateway implements AutoCloseable {
                 arrivals.add(new Arrival(request, context.channel().parent()));
                 if (refusal != null) {
                     headers.status("429").set("modelpool-reason", refusal).set("retry-after", "1");
+                    if (degraded) {
+                        headers.set("modelpool-degraded", "1");
+                    }
                 }
                 if (!held) {
                     writeReply(context, headers.set("modelpool-worker", "worker-7"), body);

@@ -279,6 +279,54 @@ class ProxyTest {
         assertThat(readMetric("attempts") - readMetric("duplicates")).isEqualTo(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"QUOTA_EXCEEDED, false", "MODEL_LOADING, false", "WORKER_LOST, true"})
+    void failsOverFromADegradedGateway(String reason, boolean expectsDuplicate) {
+        startProxy(first, second);
+        first.degraded = true;
+        first.refusal = reason;
+        waitUntil(() -> {
+            assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
+            return !first.arrivals.isEmpty();
+        });
+        assertThat(second.countDuplicates() > 0).isEqualTo(expectsDuplicate);
+    }
+
+    @Test
+    void passesAnOverloadOnWhenEveryGatewayIsDegraded() {
+        for (FakeGateway gateway : List.of(first, second)) {
+            gateway.directory = gateway.directory.toBuilder().setDegraded(true).build();
+            gateway.degraded = true;
+            gateway.refusal = "MODEL_LOADING";
+        }
+        startProxy(first, second);
+        for (int count = 0; count < 50; count++) {
+            assertThat(infer("bulk", "{}").headers().firstValue("modelpool-reason"))
+                    .contains("MODEL_LOADING");
+        }
+        // The first call may precede the answer to a poll.
+        assertThat(readMetric("attempts") - readMetric("duplicates")).isBetween(50.0, 51.0);
+    }
+
+    @Test
+    void hedgesASingleCallWhoseGatewayTurnsOutToBeDegraded() {
+        first.deadlineMillis = 8000;
+        second.deadlineMillis = 8000;
+        startProxy(first, second);
+        IntStream.range(0, 20).forEach(index -> infer("bulk", "{}"));
+        first.holding = true;
+        second.holding = true;
+        first.arrivals.clear();
+        second.arrivals.clear();
+        var reply = startCalls("bulk", 1).getFirst();
+        waitUntil(() -> first.arrivals.size() + second.arrivals.size() > 0);
+        FakeGateway selected = first.arrivals.isEmpty() ? second : first;
+        first.holding = false;
+        second.holding = false;
+        selected.directory = selected.directory.toBuilder().setDegraded(true).build();
+        assertThat(reply.join().statusCode()).isEqualTo(200);
+    }
+
     @Test
     void aRefusalByOneGatewayIsNoDuplicate() {
         startProxy(first, second);

@@ -38,6 +38,10 @@ final class GatewayNode extends Node {
         return Objects.requireNonNull(incarnation).coordinator.getQuotas();
     }
 
+    boolean isDegraded() {
+        return Objects.requireNonNull(incarnation).core.isDegraded();
+    }
+
     boolean hasLease() {
         return incarnation != null && incarnation.coordinator.hasLease();
     }

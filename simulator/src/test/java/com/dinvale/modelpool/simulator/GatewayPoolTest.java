@@ -130,6 +130,44 @@ class GatewayPoolTest {
     }
 
     @Test
+    void onlyTheGatewayThatIsCutOffFromItsPeersIsDegraded() {
+        startPool(3);
+        GatewayNode gateway = world.gateways.getFirst();
+        world.gateways.forEach(peer -> world.network.changeBlock(peer, gateway, 1));
+        world.time.advanceBy(600 * MILLISECOND);
+        assertThat(world.gateways).filteredOn(GatewayNode::isDegraded).containsExactly(gateway);
+        world.gateways.forEach(peer -> world.network.changeBlock(peer, gateway, -1));
+        world.time.advanceBy(3 * SECOND);
+        assertThat(world.gateways).noneMatch(GatewayNode::isDegraded);
+    }
+
+    @Test
+    void gatewayThatIsCutOffFromItsWorkersIsDegradedWithinOneCriticalRequest() {
+        world.addNodes(2, 6);
+        world.controllers.forEach(Node::startProcess);
+        world.gateways.forEach(Node::startProcess);
+        world.workers.forEach(Node::startProcess);
+        world.log.startElections();
+        world.time.advanceBy(2 * SECOND);
+        operator.applyPool(operator.createPool());
+        world.time.advanceBy(15 * SECOND);
+        GatewayNode gateway = world.gateways.getFirst();
+        for (int count = 0; count < 50; count++) {
+            gateway.sendRequest(Operator.CRITICAL_MODEL);
+            world.time.advanceBy(200 * MILLISECOND);
+            assertThat(gateway.isDegraded()).isFalse();
+        }
+
+        world.workers.forEach(worker -> world.network.changeBlock(worker, gateway, 1));
+        gateway.sendRequest(Operator.CRITICAL_MODEL);
+        world.time.advanceBy(90 * MILLISECOND);
+        assertThat(world.gateways).filteredOn(GatewayNode::isDegraded).containsExactly(gateway);
+        world.workers.forEach(worker -> world.network.changeBlock(worker, gateway, -1));
+        world.time.advanceBy(3 * SECOND);
+        assertThat(gateway.isDegraded()).isFalse();
+    }
+
+    @Test
     void gatewayStaysImpairedJustAfterAnIsolation() {
         startPool(3);
         GatewayNode gateway = world.gateways.getFirst();

@@ -37,6 +37,7 @@ final class Gateway {
     private final ConnectionSlot large;
     private String lastError = "connecting";
     private long pushbackEndNanos = System.nanoTime();
+    private long degradedEndNanos = System.nanoTime();
     private boolean ready = true;
     private boolean removed;
 
@@ -80,6 +81,15 @@ final class Gateway {
     /** Whether the gateway has said that callers should try another. */
     boolean isRefusing(long nowNanos) {
         return !ready || nowNanos - pushbackEndNanos < 0;
+    }
+
+    /** Whether the gateway has just said that it is cut off or recovering. Every gateway may say so at once. */
+    boolean isDegraded(long nowNanos) {
+        return nowNanos - degradedEndNanos < 0;
+    }
+
+    void setDegraded(boolean degraded) {
+        degradedEndNanos = System.nanoTime() + (degraded ? 2 * Thresholds.DEFAULT.pollPeriodNanos() : 0);
     }
 
     void applyPushback(Failure failure) {

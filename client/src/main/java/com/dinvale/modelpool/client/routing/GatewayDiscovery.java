@@ -33,9 +33,15 @@ final class GatewayDiscovery {
         @Nullable
         Identity reported;
 
+        /** The gateways that it named last. */
+        Map<String, String> addresses = Map.of();
+
         /** Cancels the last poll if it is still in progress. */
         @Nullable
         Runnable cancelPoll;
+
+        /** Whether it has answered a poll. */
+        boolean polled;
 
         Member(Gateway gateway, @Nullable Identity expected) {
             this.gateway = gateway;
@@ -48,6 +54,9 @@ final class GatewayDiscovery {
     private final Map<Address, Member> members = new LinkedHashMap<>();
     /** Apart from that of the calls, which must not be able to stop discovery. */
     private final BufferBudget budget = new BufferBudget(MAX_DIRECTORY_BYTES);
+
+    /** Comparing the members with a directory takes quadratic time, so an unchanged one is compared once per round. */
+    private boolean comparisonDue;
 
     GatewayDiscovery(Gateway.Context context, GatewaySelector selector) {
         this.context = context;
@@ -73,25 +82,42 @@ final class GatewayDiscovery {
 
     /** Asks every connected gateway for its readiness and for the others; with {@code onlyNew}, those yet to say. */
     void pollGateways(boolean onlyNew) {
+        comparisonDue = true;
         for (Member member : members.values()) {
-            if (onlyNew && (member.reported != null || member.cancelPoll != null)) {
-                continue;
-            }
-            if (member.cancelPoll != null) {
+            if (!onlyNew && member.cancelPoll != null) {
                 member.cancelPoll.run();
                 member.cancelPoll = null;
             }
-            GatewayConnection connection = member.gateway.findConnection(0);
-            if (connection != null && !connection.isSilent()) {
-                Poll poll = new Poll(member);
-                member.cancelPoll = () -> connection.cancelExchange(poll);
-                connection.startExchange(
-                        poll, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+            if (!onlyNew && (member.gateway.findConnection(0) == null || member.gateway.isSilent())) {
+                // On its return it has a backlog or lacks links, so it gets calls only after it has answered a poll.
+                member.gateway.setDegraded(true);
+            }
+            if (!onlyNew || !member.polled) {
+                startPoll(member);
             }
         }
     }
 
+    /** Asks {@code gateway} for its state at once, unless a poll is in progress. */
+    void pollGateway(Gateway gateway) {
+        Member member = members.get(gateway.getAddress());
+        if (member != null) {
+            startPoll(member);
+        }
+    }
+
+    private void startPoll(Member member) {
+        GatewayConnection connection = member.gateway.findConnection(0);
+        if (member.cancelPoll == null && connection != null && !connection.isSilent()) {
+            Poll poll = new Poll(member);
+            member.cancelPoll = () -> connection.cancelExchange(poll);
+            connection.startExchange(
+                    poll, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+        }
+    }
+
     private void applyDirectory(Member member, GatewayDirectory directory) {
+        member.gateway.setDegraded(directory.getDegraded());
         member.gateway.setReady(directory.getReady());
         if (directory.getClusterId().isEmpty()) {
             return;
@@ -104,6 +130,14 @@ final class GatewayDiscovery {
         if (!selector.getGateways().contains(member.gateway)) {
             selector.addGateway(member.gateway);
         }
+        if (comparisonDue || !member.addresses.equals(directory.getGrpcAddressesMap())) {
+            comparisonDue = false;
+            member.addresses = directory.getGrpcAddressesMap();
+            updateMembers(directory);
+        }
+    }
+
+    private void updateMembers(GatewayDirectory directory) {
         List.copyOf(members.values()).stream()
                 .filter(other -> isObsolete(other, directory))
                 .forEach(this::removeMember);
@@ -163,6 +197,8 @@ final class GatewayDiscovery {
         /** A server without the path, such as a proxy, is used as it is configured. */
         @Override
         void onResponse(GatewayResponse response) {
+            member.cancelPoll = null;
+            member.polled = true;
             try {
                 if (HttpResponseStatus.OK
                         .codeAsText()

@@ -17,8 +17,14 @@ final class GatewaySelector {
         HEALTHY,
         /** Slower than the others, or silent on its other connection. */
         SLOW,
+        /** Cut off or recovering, by its own word. */
+        DEGRADED,
         REFUSING,
-        SILENT
+        SILENT;
+
+        boolean isBetterThan(Condition other) {
+            return compareTo(other) < 0;
+        }
     }
 
     record Selection(Gateway gateway, GatewayConnection connection, Condition condition) {}
@@ -60,7 +66,7 @@ final class GatewaySelector {
                 continue;
             }
             Condition condition = getCondition(gateway, connection, nowNanos);
-            if (best == null || condition.compareTo(best.condition()) < 0) {
+            if (best == null || condition.isBetterThan(best.condition())) {
                 best = new Selection(gateway, connection, condition);
                 nextIndex = index;
             }
@@ -77,6 +83,9 @@ final class GatewaySelector {
         }
         if (gateway.isRefusing(nowNanos)) {
             return Condition.REFUSING;
+        }
+        if (gateway.isDegraded(nowNanos)) {
+            return Condition.DEGRADED;
         }
         return gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos)
                 ? Condition.SLOW

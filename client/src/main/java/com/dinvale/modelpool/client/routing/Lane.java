@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** One event loop with its own connections to every gateway, and its calls in progress. Confined to that loop. */
 final class Lane {
     private static final long CHECK_PERIOD_NANOS = Thresholds.DEFAULT.checkPeriodNanos();
-    private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long POLL_PERIOD_NANOS = Thresholds.DEFAULT.pollPeriodNanos();
     /** A model in use is described again after the time in which the pool applies a change. */
     private static final long PROFILE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -54,7 +54,15 @@ final class Lane {
                 new Gateway.Context(
                         loop, clock, settings.connector(), detector, () -> loop.execute(this::onConnectionChanged)),
                 selector);
-        callContext = new RoutedCall.Context(loop, clock, settings, selector, detector, counters, calls::remove);
+        callContext = new RoutedCall.Context(
+                loop,
+                clock,
+                settings,
+                selector,
+                detector,
+                settings.discovery() ? discovery::pollGateway : gateway -> {},
+                counters,
+                calls::remove);
     }
 
     void start() {

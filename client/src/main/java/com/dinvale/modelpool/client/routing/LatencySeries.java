@@ -47,6 +47,11 @@ final class LatencySeries {
         meanNanos += GAIN * (latencyNanos - meanNanos);
     }
 
+    /** Returns 0 before the first result. */
+    long getMeanNanos() {
+        return (long) meanNanos;
+    }
+
     /** Whether an attempt of this age already is the strongest evidence that one sample can be. */
     boolean isOverdue(long ageNanos) {
         Thresholds thresholds = Thresholds.DEFAULT;

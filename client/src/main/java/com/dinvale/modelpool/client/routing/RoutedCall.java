@@ -32,6 +32,7 @@ final class RoutedCall {
             RouterSettings settings,
             GatewaySelector selector,
             SlownessDetector detector,
+            Consumer<Gateway> pollGateway,
             RouterCounters counters,
             Consumer<RoutedCall> onEnd) {}
 
@@ -88,11 +89,12 @@ final class RoutedCall {
         if (deadlineTimer == null && remainingNanos < 2 * THRESHOLDS.checkPeriodNanos()) {
             deadlineTimer = context.loop().schedule(this::checkDeadline, remainingNanos, TimeUnit.NANOSECONDS);
         }
-        boolean stalled = true;
+        Condition bestCondition = Condition.SILENT;
         for (int index = 0; index < attempts.size(); index++) {
-            stalled &= attempts.get(index).checkStalled(nowNanos, clockNanos);
+            Condition condition = attempts.get(index).checkCondition(nowNanos, clockNanos);
+            bestCondition = condition.isBetterThan(bestCondition) ? condition : bestCondition;
         }
-        if (!stalled || remainingNanos <= 0 || nowNanos - nextAttemptNanos < 0) {
+        if (bestCondition == Condition.HEALTHY || remainingNanos <= 0 || nowNanos - nextAttemptNanos < 0) {
             return;
         }
         if (attempts.isEmpty()) {
@@ -102,7 +104,9 @@ final class RoutedCall {
         // The stalled attempts stay, so a wrong suspicion costs a duplicate and no latency.
         Selection selection = selectGateway();
         if (selection != null
-                && selection.condition().compareTo(Condition.SLOW) <= 0
+                && selection
+                        .condition()
+                        .isBetterThan(bestCondition == Condition.SILENT ? Condition.REFUSING : Condition.DEGRADED)
                 && mayRetry(model.failoverBudget)) {
             sendAttempt(selection);
         }
@@ -177,17 +181,19 @@ final class RoutedCall {
         possiblyExecuted |= !overload;
         if (gatewayRefused) {
             attempt.gateway.applyPushback(failure);
+        } else if (failure.degraded()) {
+            attempt.gateway.setDegraded(true);
         }
+        boolean gatewayFailed = gatewayRefused || failure.degraded();
         refusingGateways.add(attempt.gateway);
         long pushbackNanos = TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis());
         if (!attempts.isEmpty()) {
             response.body().release();
-            nextAttemptNanos = System.nanoTime() + (gatewayRefused ? 0 : getSilenceLimitNanos());
+            nextAttemptNanos = System.nanoTime() + (gatewayFailed ? 0 : getSilenceLimitNanos());
             return;
         }
-        // A refusal by one gateway executed nothing and costs the pool nothing, so passing it on needs no budget.
-        Selection selection = gatewayRefused && attemptCount < THRESHOLDS.maxAttempts() ? selectGateway() : null;
-        if (selection != null && (selection.condition() != Condition.REFUSING || mayRetry(model.failoverBudget))) {
+        Selection selection = gatewayFailed ? selectGateway() : null;
+        if (selection != null && mayFailOver(selection, failure)) {
             response.body().release();
             sendAttempt(selection);
         } else if (overload
@@ -205,6 +211,19 @@ final class RoutedCall {
         } else {
             endWithResponse(response);
         }
+    }
+
+    private boolean mayFailOver(Selection selection, Failure failure) {
+        // When every gateway is degraded, the cause is in the pool, and a failover would only add to its load.
+        boolean better =
+                selection.condition().isBetterThan(failure.degraded() ? Condition.DEGRADED : Condition.REFUSING);
+        if (failure.degraded() && (!better || getRemainingNanos() < model.latencies.getMeanNanos())) {
+            return false;
+        }
+        // A refusal by one gateway executed nothing and costs the pool nothing, so passing it on needs no budget.
+        return (better && failure.reason().getOutcome() == Outcome.OVERLOAD)
+                ? attemptCount < THRESHOLDS.maxAttempts()
+                : mayRetry(model.failoverBudget);
     }
 
     private void handleLoss(Attempt attempt, String cause, boolean reachedGateway) {
@@ -280,6 +299,7 @@ final class RoutedCall {
         final Gateway gateway;
         final GatewayConnection connection;
         private final long startClockNanos = context.clock().getNanos();
+        private long nextPollAgeNanos;
         private boolean sampled = !request.isInference();
 
         Attempt(Selection selection) {
@@ -289,19 +309,33 @@ final class RoutedCall {
         }
 
         /**
-         * Returns whether the gateway is to blame for the wait. Being overdue is not enough, because a request that is
-         * slow by itself would be slow elsewhere too.
+         * Returns {@code HEALTHY} unless the gateway is to blame for the wait. Being overdue is not enough, because a
+         * request that is slow by itself would be slow elsewhere too.
          */
-        boolean checkStalled(long nowNanos, long clockNanos) {
+        Condition checkCondition(long nowNanos, long clockNanos) {
             long ageNanos = clockNanos - startClockNanos;
-            if (model.latencies.isOverdue(ageNanos)) {
+            boolean overdue = model.latencies.isOverdue(ageNanos);
+            if (overdue) {
                 recordSample(ageNanos);
-                if (ageNanos >= getSilenceLimitNanos()
-                        && context.detector().isAvoided(gateway.getAddress(), nowNanos)) {
-                    return true;
-                }
             }
-            return connection.isSilent() && connection.getSilenceNanos() >= getSilenceLimitNanos();
+            long limitNanos = getSilenceLimitNanos();
+            if (connection.isSilent() && connection.getSilenceNanos() >= limitNanos) {
+                return Condition.SILENT;
+            }
+            if (ageNanos < limitNanos || !(overdue || ageNanos > getTimeoutNanos() / 2)) {
+                return Condition.HEALTHY;
+            }
+            if (gateway.isDegraded(nowNanos)) {
+                return Condition.DEGRADED;
+            }
+            if (ageNanos >= nextPollAgeNanos) {
+                // A gateway that is cut off from its workers still answers pings, and only it knows the cause.
+                nextPollAgeNanos = ageNanos + limitNanos / 2;
+                context.pollGateway().accept(gateway);
+            }
+            return overdue && context.detector().isAvoided(gateway.getAddress(), nowNanos)
+                    ? Condition.SLOW
+                    : Condition.HEALTHY;
         }
 
         private void recordSample(long latencyNanos) {

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param maxSilenceNanos the silence after which calls with the longest timeouts are hedged too
  * @param silenceDivisor between those two, a call is hedged after its timeout divided by this, so that a short pause
  *     does not duplicate bulk requests
+ * @param pollPeriodNanos how often each gateway is asked for its state; its word that it is degraded holds twice as long
  * @param closeAfterNanos the silence after which a connection is replaced, because TCP may be in a long backoff
  * @param maxAttempts the most attempts of one call
  * @param minUnitNanos the least latency difference that counts as one unit of evidence for slowness; half of it is
@@ -29,6 +30,7 @@ record Thresholds(
         long minSilenceNanos,
         long maxSilenceNanos,
         int silenceDivisor,
+        long pollPeriodNanos,
         long closeAfterNanos,
         int maxAttempts,
         long minUnitNanos,
@@ -44,6 +46,7 @@ record Thresholds(
             /* minSilenceNanos= */ Duration.ofMillis(25).toNanos(),
             /* maxSilenceNanos= */ Duration.ofMillis(250).toNanos(),
             /* silenceDivisor= */ 8,
+            /* pollPeriodNanos= */ Duration.ofSeconds(1).toNanos(),
             /* closeAfterNanos= */ Duration.ofSeconds(3).toNanos(),
             /* maxAttempts= */ 4,
             /* minUnitNanos= */ Duration.ofMillis(6).toNanos(),

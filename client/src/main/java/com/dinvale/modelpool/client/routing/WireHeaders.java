@@ -33,7 +33,8 @@ public final class WireHeaders {
                     Reason.valueOf(reason.toString()),
                     HeaderValues.decodeText(headers.get(MESSAGE, reason)),
                     HeaderValues.decodeText(headers.get(Outcome.FALLBACK_HEADER)),
-                    Math.max(0, headers.getInt(PUSHBACK, 1000 * headers.getInt("retry-after", 0))));
+                    Math.max(0, headers.getInt(PUSHBACK, 1000 * headers.getInt("retry-after", 0))),
+                    headers.contains(Outcome.DEGRADED_HEADER));
         } catch (IllegalArgumentException e) {
             return null;
         }

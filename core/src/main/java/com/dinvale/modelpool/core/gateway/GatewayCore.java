@@ -49,6 +49,7 @@ public final class GatewayCore<P> {
     private final Router<P> router;
     private final SlowGatewayDetector slowDetector;
     private final GatewayCoordinator coordinator;
+    private final WorkerSilence workerSilence = new WorkerSilence();
 
     /** {@code incarnation} is random, not 0, and new in every process. */
     public GatewayCore(
@@ -76,6 +77,18 @@ public final class GatewayCore<P> {
 
     public SlowGatewayDetector getSlowDetector() {
         return slowDetector;
+    }
+
+    /**
+     * Whether another gateway may serve better, because this one is cut off from its workers or peers, or is recovering.
+     * It may hold for every gateway at once, so callers compare gateways by it, and this one still serves what it can.
+     */
+    public boolean isDegraded() {
+        return isImpaired() || workerSilence.isCutOff() || coordinator.isCutOffFromPeers();
+    }
+
+    private boolean isImpaired() {
+        return coordinator.isImpaired() || host.isMissingWorkers();
     }
 
     public void onLeaderMessage(ControllerMessage message) {
@@ -111,7 +124,22 @@ public final class GatewayCore<P> {
 
         @Override
         public boolean isImpaired() {
-            return coordinator.isImpaired() || host.isMissingWorkers();
+            return GatewayCore.this.isImpaired();
+        }
+
+        @Override
+        public boolean isDegraded() {
+            return GatewayCore.this.isDegraded();
+        }
+
+        @Override
+        public void onWorkerMessage() {
+            workerSilence.recordMessage();
+        }
+
+        @Override
+        public void onWorkerSuspected(String workerId) {
+            workerSilence.recordSuspicion(workerId);
         }
 
         @Override

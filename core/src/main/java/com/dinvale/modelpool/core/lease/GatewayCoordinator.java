@@ -57,6 +57,7 @@ public final class GatewayCoordinator {
     private long sequence;
     private int tickCount;
     private long lastHeardNanos;
+    private long lastPeerNanos;
     private long recoveryEndNanos;
     private int relayRequestCount;
     private long nextPolicyRequestNanos;
@@ -104,6 +105,11 @@ public final class GatewayCoordinator {
         return nowNanos - lastHeardNanos > THRESHOLDS.isolationNanos()
                 || nowNanos < recoveryEndNanos
                 || quotas.isReadingBacklog(nowNanos);
+    }
+
+    /** Whether this gateway has peers and hears none of them, so that it can borrow no quota. */
+    public boolean isCutOffFromPeers() {
+        return !memberIds.isEmpty() && clock.getNanos() - lastPeerNanos > THRESHOLDS.isolationNanos();
     }
 
     private void recordContact(long nowNanos) {
@@ -174,6 +180,7 @@ public final class GatewayCoordinator {
         }
         long nowNanos = quotas.expireShares();
         recordContact(nowNanos);
+        lastPeerNanos = nowNanos;
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
         boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();

@@ -73,7 +73,7 @@ final class ModelRoute<P> {
         replicas = new ReplicaSelector(model);
         loads = new LoadTracker(scheduler, shared.loads);
         occupancy = new Occupancy(shared.occupancy);
-        refusals = new Refusals(model, host::isImpaired);
+        refusals = new Refusals(model, host::isImpaired, host::isDegraded);
         admission = new CapacityAdmission(model, replicas, loads, occupancy, refusals);
         retryBudget = new RetryBudget(scheduler.getNanos());
         quarantine = new InputQuarantine(scheduler);

@@ -14,6 +14,16 @@ public interface RouterHost<P> extends PayloadHost<P> {
         return false;
     }
 
+    /** Whether failures should say that another gateway may serve the request. Holds whenever {@link #isImpaired} does. */
+    default boolean isDegraded() {
+        return isImpaired();
+    }
+
+    default void onWorkerMessage() {}
+
+    /** A replica on {@code workerId} has just become suspect. */
+    default void onWorkerSuspected(String workerId) {}
+
     /** Takes one token of the model's quota and tells {@code callback} the outcome once: now or later. A {@code duplicate} gets only a spare token. */
     void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback);
 

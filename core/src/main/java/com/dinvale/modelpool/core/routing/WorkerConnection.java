@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerConnection<P> {
     private final String workerId;
     private final RoutingContext context;
+    private final RouterHost<P> host;
     private final DemandReporter demand;
     private final Map<String, ModelRoute<P>> routes;
     private final Set<WorkerConnection<P>> connections;
@@ -41,6 +42,7 @@ public final class WorkerConnection<P> {
         this.routes = routes;
         this.connections = connections;
         context = shared.context();
+        host = shared.host();
         demand = shared.demand();
         session = new WorkerSession<>(context, channel, connections::size, this::onClosed);
         relay = new PolicyRelay(context, session);
@@ -52,6 +54,7 @@ public final class WorkerConnection<P> {
         if (!connections.contains(this)) {
             return;
         }
+        host.onWorkerMessage();
         session.onMessage(message, payload);
         if (message.hasProbeReply()) {
             for (ReadyReplica ready : replicas) {
@@ -207,6 +210,9 @@ public final class WorkerConnection<P> {
 
         @Override
         public void onHealthChanged() {
+            if (replica.health.isSuspect()) {
+                host.onWorkerSuspected(workerId);
+            }
             if (route.replicas.onHealthChanged(replica)) {
                 route.statistics.recordEjection();
             }

@@ -79,6 +79,25 @@ class AdmissionTest {
     }
 
     @Test
+    void impairedGatewayKeepsTheReasonForOtherModelsAndSaysThatItIsDegraded() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        addReplicas(1, 20);
+        gateway.tokenAvailable = false;
+        Request before = pool.sendRequest(0, "model");
+        gateway.impaired = true;
+        Request refused = pool.sendRequest(0, "model");
+        gateway.tokenAvailable = true;
+        pool.workers.getFirst().setPaused(true);
+        Request expired = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(List.of(before, refused, expired))
+                .extracting(request -> request.getStatus() + " "
+                        + requireNonNull(request.failure).degraded())
+                .containsExactly("QUOTA_EXCEEDED false", "QUOTA_EXCEEDED true", "DEADLINE true");
+    }
+
+    @Test
     void versionIsADigestInEitherLetterCase() {
         pool.addModel("model", Priority.STANDARD, 1000);
         addReplicas(1, 20);

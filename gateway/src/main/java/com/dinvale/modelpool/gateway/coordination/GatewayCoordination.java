@@ -106,7 +106,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         GatewayDirectory.Builder directory = GatewayDirectory.newBuilder()
                 .setClusterId(policy.getClusterId())
                 .setGatewayId(hello.getNodeId())
-                .setReady(backend.isReady());
+                .setReady(backend.isReady())
+                .setDegraded(core.isDegraded());
         for (GatewayMember member : policy.getGatewaysList()) {
             int port = grpcPorts.getOrDefault(member.getId(), 0);
             String host = Address.parseAddress(member.getLinkAddress()).host();

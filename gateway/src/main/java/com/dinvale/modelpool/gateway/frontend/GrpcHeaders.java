@@ -62,6 +62,7 @@ final class GrpcHeaders {
         EncodedFailure last = lastFailures.get(failure.reason());
         if (last == null
                 || !last.failure().message().equals(failure.message())
+                || last.failure().degraded() != failure.degraded()
                 || !last.failure().fallback().equals(failure.fallback())) {
             last = new EncodedFailure(failure, encodeFailure(failure));
             lastFailures.put(failure.reason(), last);
@@ -96,6 +97,9 @@ final class GrpcHeaders {
                 reason.name()));
         if (!failure.fallback().isEmpty()) {
             fields.addAll(List.of(Outcome.FALLBACK_HEADER, HeaderValues.encodeText(failure.fallback())));
+        }
+        if (failure.degraded()) {
+            fields.addAll(List.of(Outcome.DEGRADED_HEADER, "1"));
         }
         if (reason.getOutcome() == Outcome.OVERLOAD) {
             fields.addAll(List.of(PUSHBACK, ""));

@@ -43,6 +43,7 @@ final class RestReplies {
         EncodedFailure last = lastFailures.get(reason);
         if (last == null
                 || !last.failure().message().equals(failure.message())
+                || last.failure().degraded() != failure.degraded()
                 || !last.failure().fallback().equals(failure.fallback())
                 || getRetrySeconds(last.failure()) != getRetrySeconds(failure)) {
             last = new EncodedFailure(failure, encodeFailure(failure, reason.getHttpStatus(), List.of()));
@@ -58,6 +59,9 @@ final class RestReplies {
                 Outcome.OUTCOME_HEADER, reason.getOutcome().getHeaderValue(), Outcome.REASON_HEADER, reason.name()));
         headers.addAll(moreHeaders);
         addFallback(headers, failure.fallback());
+        if (failure.degraded()) {
+            headers.addAll(List.of(Outcome.DEGRADED_HEADER, "1"));
+        }
         if (reason.getOutcome() == Outcome.OVERLOAD) {
             headers.addAll(List.of("Retry-After", Integer.toString(getRetrySeconds(failure))));
         }

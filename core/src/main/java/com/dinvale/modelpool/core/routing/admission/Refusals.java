@@ -15,11 +15,13 @@ public final class Refusals {
 
     private final ModelContext model;
     private final BooleanSupplier impaired;
+    private final BooleanSupplier degraded;
     private double formattedQuotaRate = -1;
     private String quotaMessage = "";
 
-    /** {@code impaired} says whether another gateway may serve better than this one. */
-    public Refusals(ModelContext model, BooleanSupplier impaired) {
+    /** {@code impaired} turns a critical model's refusals into failovers; {@code degraded} marks the other failures. */
+    public Refusals(ModelContext model, BooleanSupplier impaired, BooleanSupplier degraded) {
+        this.degraded = degraded;
         this.model = model;
         this.impaired = impaired;
     }
@@ -45,8 +47,13 @@ public final class Refusals {
     }
 
     public Failure createFallback(Reason reason, String detail) {
+        // Inputs on which the model fails would fail behind another gateway too.
         return new Failure(
-                reason, formatMessage(reason, detail), model.getPolicy().getFallback(), 0);
+                reason,
+                formatMessage(reason, detail),
+                model.getPolicy().getFallback(),
+                0,
+                reason != Reason.MODEL_FAILED && degraded.getAsBoolean());
     }
 
     public Failure createOverload(Reason reason, String detail, long retryAfterNanos) {
@@ -61,7 +68,12 @@ public final class Refusals {
                     + "', which is cut off or recovering";
             return createFailover(Reason.POLICY_STALE, cause, fallback, model.gateway.random);
         }
-        return new Failure(reason, message, fallback, drawPushbackMillis(retryAfterNanos, model.gateway.random));
+        return new Failure(
+                reason,
+                message,
+                fallback,
+                drawPushbackMillis(retryAfterNanos, model.gateway.random),
+                degraded.getAsBoolean());
     }
 
     private String formatMessage(Reason reason, String detail) {

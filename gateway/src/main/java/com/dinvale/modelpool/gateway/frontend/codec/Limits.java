@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
+
 /** The size limits of inference requests and replies. */
 public final class Limits {
     /** Applies to a body as sent, after decompression, and to its decoded tensors. */
-    public static final int MAX_REQUEST_BYTES = 64 << 20;
+    public static final int MAX_REQUEST_BYTES = ModelSchema.MAX_REQUEST_BYTES;
 
     public static final int MAX_REPLY_BYTES = 80 << 20;
     /** Bodies up to this size are decoded and encoded on the event loop. */
