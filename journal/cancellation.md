@@ -19,8 +19,10 @@ One operator can run for minutes, and a program may ignore its connection.
 
 - While such a request has outlived the deadline, the same input bytes fail at once on that replica. That needs no hash: the worker keeps
   the input, and compares only while one is detached.
-- More than eight, or one that lives for 5 to 10 minutes, kill the process. The time is random, so that one input does not replace all replicas at once.
-  Nine different unstoppable inputs on one replica therefore still kill it.
+- One that lives for 5 to 10 minutes kills the process. The time is random, so that one input does not replace all replicas at once.
+- At most eight are detached. A ninth keeps its slot, and kills the process after 10 s, so nine different unstoppable inputs on one replica still do.
+  At first the ninth killed it at once. On starved CPUs, a ten-slot worker then lost a healthy pinned replica, which violated P6: its cancelled
+  requests were late only for lack of CPU time, and the lowest priority made them later still.
 - A program cannot be demoted in part. It is stopped instead whenever none of its requests holds a slot.
 - The timeout for a request, and the CPU samples that kept it from killing a starved process, are gone.
 

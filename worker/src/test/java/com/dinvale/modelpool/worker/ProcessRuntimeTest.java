@@ -223,6 +223,24 @@ class ProcessRuntimeTest {
     }
 
     @Test
+    void replicaSurvivesMoreThanEightCancelledRequestsThatEndLate() throws IOException, InterruptedException {
+        loadProgram("");
+        Path marker = Files.createFile(directory.resolve("marker"));
+
+        for (int index = 0; index < 9; index++) {
+            String command = "while [ -e %s ]; do sleep 0.1; done; : %d".formatted(marker, index);
+            worker.sendRequest("model", Duration.ofMillis(200), Tensor.createBytes("BYTES", command.getBytes(UTF_8)))
+                    .join();
+        }
+        // Three checks of the watchdog.
+        Thread.sleep(1500);
+        Files.delete(marker);
+
+        assertThat(worker.failures).isEmpty();
+        assertThat(runCommand("printf served")).isEqualTo("served");
+    }
+
+    @Test
     void programThatIgnoresMoreThanEightCancellationsIsKilled() throws IOException {
         loadProgram("");
 

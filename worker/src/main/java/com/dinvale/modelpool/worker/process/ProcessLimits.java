@@ -6,7 +6,7 @@ package com.dinvale.modelpool.worker.process;
  * @param tickNanos the period of the watchdog, whose timeouts run on a pause-aware clock
  * @param stoppedTimeoutNanos a process that something else has stopped for this long is hung
  * @param cancelTimeoutNanos a cancelled request keeps its slot for this long; most operators end sooner
- * @param newThreadTimeoutNanos a process that cannot start a thread in this time is hung, even on a starved CPU
+ * @param overdueTimeoutNanos a request that can neither end nor be detached in this time is hung, even on a starved CPU
  * @param maxDetachedCount requests that ignore their cancellation keep their memory, so their number is bounded
  * @param detachedTimeoutNanos and so is their age, by 1 to 2 times this, so that replicas are not all replaced at once
  * @param killTimeoutNanos a process gets this long to reap the program that it has started
@@ -16,7 +16,7 @@ record ProcessLimits(
         long tickNanos,
         long stoppedTimeoutNanos,
         long cancelTimeoutNanos,
-        long newThreadTimeoutNanos,
+        long overdueTimeoutNanos,
         int maxDetachedCount,
         long detachedTimeoutNanos,
         long killTimeoutNanos,
@@ -25,7 +25,7 @@ record ProcessLimits(
             /* tickNanos= */ 500_000_000,
             /* stoppedTimeoutNanos= */ 1_250_000_000,
             /* cancelTimeoutNanos= */ 50_000_000,
-            /* newThreadTimeoutNanos= */ 10_000_000_000L,
+            /* overdueTimeoutNanos= */ 10_000_000_000L,
             /* maxDetachedCount= */ 8,
             /* detachedTimeoutNanos= */ 300_000_000_000L,
             /* killTimeoutNanos= */ 5_000_000_000L,

@@ -37,7 +37,6 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private long deadlineNanos;
     private int requestedThreadCount;
-    private long threadWaitNanos;
 
     /**
      * @param threads one for each slot; this runner adds to and removes from the list
@@ -114,6 +113,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             // Without privileges its priority cannot be raised again.
             threads.remove(request.thread);
             connection.close();
+            detachOverdueRequests();
             return;
         }
         request.thread.state = State.IDLE;
@@ -170,14 +170,17 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** The process has started a thread that this runner asked for, and that is in its list of threads. */
     void onThreadAdded() {
         requestedThreadCount--;
-        threadWaitNanos = 0;
         detachOverdueRequests();
     }
 
-    /** A slot becomes free only once another thread can serve it. */
+    /**
+     * A slot becomes free only once another thread can serve it. Beyond {@code maxDetachedCount}, a request keeps its slot
+     * and its priority: on a saturated CPU, detached requests of a healthy process accumulate too.
+     */
     private void detachOverdueRequests() {
         Queue<Request> overdue = new ArrayDeque<>(requests.stream()
                 .filter(request -> request.overdue && request.isAttached())
+                .limit(LIMITS.maxDetachedCount() - countDetached())
                 .toList());
         long spareCount = threads.size() - countDetached() - context.command().getSlotCount();
         for (; spareCount > 0 && !overdue.isEmpty(); spareCount--) {
@@ -195,16 +198,14 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
     @Nullable
     String checkRequests(long elapsedNanos) {
-        threadWaitNanos += requestedThreadCount > 0 ? elapsedNanos : 0;
-        if (threadWaitNanos > LIMITS.newThreadTimeoutNanos()) {
-            return "the model process ignores the cancellation of a request";
-        }
-        int detachedCount = 0;
         for (Request request : requests) {
-            request.remainingDetachedNanos -= elapsedNanos;
-            if (!request.isAttached()
-                    && (++detachedCount > LIMITS.maxDetachedCount() || request.remainingDetachedNanos < 0)) {
-                return "the model process does not end " + countDetached() + " cancelled requests";
+            if (request.overdue && request.thread.state != State.SUSPENDED) {
+                request.remainingNanos -= elapsedNanos;
+                if (request.remainingNanos < 0) {
+                    long overdueCount =
+                            requests.stream().filter(other -> other.overdue).count();
+                    return "the model process does not end " + overdueCount + " cancelled requests";
+                }
             }
         }
         return null;
@@ -242,7 +243,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         final long startNanos = context.loop().getNanos();
         long cpuNanos;
         boolean overdue;
-        long remainingDetachedNanos;
+        /** How much longer the request may run once it is overdue. */
+        long remainingNanos = LIMITS.overdueTimeoutNanos();
 
         Request(RequestThread thread, ByteBuf input, Completion<ByteBuf> completion) {
             this.thread = thread;
@@ -302,7 +304,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         void detach() {
             thread.state = State.DETACHED;
-            remainingDetachedNanos = ThreadLocalRandom.current()
+            remainingNanos = ThreadLocalRandom.current()
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos());
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             context.isolation().setAffinity(thread.threadId, new BitSet());
