@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes one replica's process from its start to its exit. Confined to the worker's loop. */
 public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelConnection.Listener {
@@ -31,6 +33,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private static final long EXIT_STATUS_TIMEOUT_NANOS = 50_000_000;
 
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
+    private static final Logger LOG = LoggerFactory.getLogger(ModelProcess.class);
 
     /** The states follow in this order, and each may go to {@code STOPPED}. */
     private enum State {
@@ -57,6 +60,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable Path artifact;
     private @Nullable MemoryLimit memoryLimit;
     private @Nullable RequestRunner runner;
+    private final long createdNanos;
+    private long reservedNanos;
+    private long connectedNanos;
     private long handOverNanos;
     private long loadingNanos;
     private long stoppedNanos;
@@ -68,6 +74,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         this.events = events;
         this.image = image;
         memoryBytes = model.getMemoryBytes();
+        createdNanos = context.loop().getNanos();
         child = new ChildProcess(context, model, launchId);
     }
 
@@ -83,6 +90,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public void startProcess() {
         state = State.STARTING;
+        reservedNanos = context.loop().getNanos();
         child.startProcess(model.getPriority(), this::onSpawned, (kind, message) -> {
             reportFailure(kind == null ? getCrashKind() : kind, message);
             finishExit();
@@ -120,6 +128,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                     new RequestThread(threadId, threadIndex % context.command().getSlotCount(), connection));
         }
         if (state == State.STARTING) {
+            connectedNanos = context.loop().getNanos();
             onStartProgress();
         } else if (state == State.READY) {
             context.isolation().setRank(threadId, CpuRank.selectServingRank(model.getPriority()));
@@ -190,6 +199,14 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             return;
         }
         state = State.READY;
+        LOG.info(
+                "replica of {} is ready after {} ms: memory reserved after {}, process started after {}, artifact"
+                        + " verified after {}",
+                model.getName(),
+                getAgeMillis(context.loop().getNanos()),
+                getAgeMillis(reservedNanos),
+                getAgeMillis(connectedNanos),
+                getAgeMillis(handOverNanos));
         image.releaseImage();
         runner = new RequestRunner(context, connection, threads, child.createThrottle(), memoryLimit, suspension);
         runner.setDeadlineNanos(model.getDeadlineNanos());
@@ -202,6 +219,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                         .addAllOutputs(convertEntries(signature.outputs()))
                         .build(),
                 warmUpNanos);
+    }
+
+    private long getAgeMillis(long nanos) {
+        return (nanos - createdNanos) / 1_000_000;
     }
 
     private static List<TensorSpec> convertEntries(List<Signature.Entry> entries) {
