@@ -11,11 +11,8 @@ public interface ArtifactLease {
     /** Completes with the cached file once it is whole. That file may change at any time, so no model may load it. */
     CompletableFuture<Path> getFile();
 
-    /**
-     * Copies the artifact to memory, and completes with the path of that image, which is verified and immutable. Called
-     * at most once, when the replica's memory is reserved.
-     */
-    CompletableFuture<Path> loadImage();
+    /** Brings the artifact into memory and verifies it. Called at most once, when the replica's memory is reserved. */
+    CompletableFuture<VerifiedImage> loadImage();
 
     /** Invalidates the path of the image. Its memory is freed unless a process has opened or mapped it. */
     void releaseImage();

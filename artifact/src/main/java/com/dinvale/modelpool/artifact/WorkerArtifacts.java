@@ -109,7 +109,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         private final String digest;
         // These two complete on the transfer loop.
         private final CompletableFuture<Path> fetched = new CompletableFuture<>();
-        private final CompletableFuture<Path> image = new CompletableFuture<>();
+        private final CompletableFuture<VerifiedImage> image = new CompletableFuture<>();
 
         private final CompletableFuture<Path> file = forwardToWorkerLoop(fetched);
         private boolean released;
@@ -118,15 +118,15 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             this.digest = digest;
         }
 
-        private CompletableFuture<Path> forwardToWorkerLoop(CompletableFuture<Path> source) {
-            CompletableFuture<Path> target = new CompletableFuture<>();
+        private <T> CompletableFuture<T> forwardToWorkerLoop(CompletableFuture<T> source) {
+            CompletableFuture<T> target = new CompletableFuture<>();
             source.whenCompleteAsync(
-                    (path, cause) -> {
+                    (value, cause) -> {
                         if (released) {
                             return;
                         }
                         if (cause == null) {
-                            target.complete(path);
+                            target.complete(value);
                         } else {
                             target.completeExceptionally(cause);
                         }
@@ -141,7 +141,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Path> loadImage() {
+        public CompletableFuture<VerifiedImage> loadImage() {
             submitTask(() -> {
                 if (fetched.state() == Future.State.FAILED) {
                     image.completeExceptionally(fetched.exceptionNow());

@@ -99,48 +99,12 @@ class ArtifactCacheTest {
             }
         }
         assertThat(Files.mismatch(
-                        worker.loadImage(worker.acquire(artifact, Priority.BULK)), fleet.directory.resolve("input-1")))
+                        worker.loadImage(worker.acquire(artifact, Priority.BULK))
+                                .path(),
+                        fleet.directory.resolve("input-1")))
                 .isEqualTo(-1);
         assertThat(file).hasSameBinaryContentAs(fleet.directory.resolve("input-1"));
         assertThat(worker.readCounter("corrupt.files")).isEqualTo(1);
-    }
-
-    @Test
-    void imageHoldsTheApprovedBytesWheneverTheCachedFileChanges() throws IOException {
-        // Large enough for several readers, with a partial last chunk.
-        ApprovedArtifact artifact = fleet.pushArtifact((70 << 20) + 3, 1);
-        Worker worker = startWorker(Long.MAX_VALUE);
-        ArtifactLease lease = worker.acquire(artifact, Priority.BULK);
-        Path file = lease.getFile().join();
-        TransferFleet.corruptFile(file, 30 << 20);
-
-        Path image = worker.loadImage(lease);
-        TransferFleet.corruptFile(file, 1 << 20);
-
-        assertThatThrownBy(() -> TransferFleet.corruptFile(image, 1 << 20)).hasMessageContaining("not permitted");
-        assertThatThrownBy(() -> Files.write(image, new byte[0])).hasMessageContaining("not permitted");
-        assertThat(Files.mismatch(image, fleet.directory.resolve("input-1"))).isEqualTo(-1);
-    }
-
-    @Test
-    void releaseFreesTheImage() throws IOException {
-        ApprovedArtifact artifact = fleet.pushArtifact(SIZE, 6);
-        Worker worker = startWorker(SIZE);
-        ArtifactLease lease = worker.acquire(artifact, Priority.BULK);
-        Path image = worker.loadImage(lease);
-        assertThat(readLink(image)).contains(artifact.getDigest());
-
-        worker.release(lease);
-
-        TransferFleet.waitUntil(() -> !readLink(image).contains(artifact.getDigest()));
-    }
-
-    private static String readLink(Path link) {
-        try {
-            return Files.readSymbolicLink(link).toString();
-        } catch (IOException e) {
-            return "";
-        }
     }
 
     @Test

@@ -240,7 +240,7 @@ public final class TransferFleet implements AutoCloseable {
             return lease;
         }
 
-        Path loadImage(ArtifactLease lease) {
+        VerifiedImage loadImage(ArtifactLease lease) {
             return loop.callAndWait(lease::loadImage)
                     .orTimeout(60, TimeUnit.SECONDS)
                     .join();

@@ -4,13 +4,13 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.artifact.ArtifactLease;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.artifact.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives each replica its artifact and its process. The artifact stays leased until the process has exited. */
@@ -34,7 +34,7 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         ArtifactLease lease = artifacts.acquire(artifact, model.getPriority());
         ModelProcess process = processes.createProcess(model, events, new ArtifactImage() {
             @Override
-            public CompletableFuture<Path> loadImage() {
+            public CompletableFuture<VerifiedImage> loadImage() {
                 return lease.loadImage();
             }
 

@@ -19,6 +19,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -85,7 +86,10 @@ final class WorkerFixture implements AutoCloseable {
                 spec,
                 loop,
                 (model, artifact, replicaClass, events) -> processes.createProcess(
-                        model, events, () -> CompletableFuture.completedFuture(Path.of(artifact.getDigest()))),
+                        model,
+                        events,
+                        () -> CompletableFuture.completedFuture(
+                                VerifiedImage.ofImmutableFile(Path.of(artifact.getDigest())))),
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));

@@ -82,11 +82,14 @@ final class ArtifactCache implements Closeable {
         return entries.get(digest);
     }
 
-    List<String> listServableDigests() {
+    List<CacheEntry> listServableEntries() {
         return entries.values().stream()
                 .filter(entry -> entry.isComplete() && !entry.isDamaged())
-                .map(CacheEntry::getDigest)
                 .toList();
+    }
+
+    List<String> listServableDigests() {
+        return listServableEntries().stream().map(CacheEntry::getDigest).toList();
     }
 
     long getUsedBytes() {

@@ -16,6 +16,9 @@ import java.nio.file.Path;
  * of new ones, whose first touch costs a virtual machine 2 to 4 s per GiB (journal/artifact-image.md).
  */
 final class BlockReader implements Closeable {
+    /** A huge page, which also fits the CPU's cache. */
+    static final int BLOCK_BYTES = 2 << 20;
+
     /** Several readers take turns, which defeats the kernel's own read-ahead. */
     private static final long READ_AHEAD_BYTES = 16 << 20;
 
@@ -46,9 +49,9 @@ final class BlockReader implements Closeable {
         }
     }
 
-    /** Returns the huge page's worth of bytes at {@code offset}, or the rest of the file. */
+    /** Returns the block at {@code offset}, or the rest of the file. */
     ByteBuf readBlock(long offset) throws IOException {
-        int length = (int) Math.min(PagePrefaulter.HUGE_PAGE_BYTES, sizeBytes - offset);
+        int length = (int) Math.min(BLOCK_BYTES, sizeBytes - offset);
         Libc.callFunction(FADVISE, descriptor, offset + READ_AHEAD_BYTES, length, POSIX_FADV_WILLNEED);
         ByteBuf data = FileSlices.readSlice(ByteBufAllocator.DEFAULT, channel, offset, length);
         if (sizeBytes >= MIN_RECYCLED_FILE_BYTES) {

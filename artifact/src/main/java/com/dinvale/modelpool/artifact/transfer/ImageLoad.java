@@ -3,9 +3,12 @@ package com.dinvale.modelpool.artifact.transfer;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -20,13 +23,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the image of an artifact: the sealed copy in memory from which a model process loads. Each chunk is written
- * from the buffer in which it was verified, so a change of the cached file cannot reach a model. A fetch supplies its
- * chunks as they arrive, and the others are read from the cache. Confined to the transfer loop.
+ * Provides the image of an artifact, from which a model process loads. A large cached file is leased and verified in
+ * place if possible. Otherwise the image is a sealed copy in memory, to which each chunk is written from the buffer in
+ * which it was verified. Either way, a change of the cached file cannot reach a model. Confined to the transfer loop.
  */
 final class ImageLoad {
     /** Four threads hash about 5 GB/s, which is more than a disk delivers. */
@@ -42,12 +46,17 @@ final class ImageLoad {
 
     private final Executor loop;
     private final ApprovedArtifact artifact;
-    private final CompletableFuture<Path> result;
-    private final MemoryFile image;
+    private final CompletableFuture<VerifiedImage> result;
+    private final MemoryFile copy;
     private final ThreadPoolExecutor threads;
     private final Set<Integer> writtenChunks = ConcurrentHashMap.newKeySet();
     private final AtomicInteger backlog = new AtomicInteger();
-    private CompletableFuture<?> pendingWrites = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> pendingWork = CompletableFuture.completedFuture(null);
+    private volatile @Nullable LeasedFile leasedFile;
+
+    private interface BlockVisitor {
+        void visitBlock(int firstIndex, int endIndex) throws IOException;
+    }
 
     /** The cached file does not hold the approved bytes. */
     private static final class DamageException extends RuntimeException {
@@ -58,13 +67,17 @@ final class ImageLoad {
         }
     }
 
-    /** {@code result} completes on the loop with the path of the sealed image. */
-    ImageLoad(Executor loop, Runnable threadInitializer, ApprovedArtifact artifact, CompletableFuture<Path> result)
+    /** {@code result} completes on the loop. */
+    ImageLoad(
+            Executor loop,
+            Runnable threadInitializer,
+            ApprovedArtifact artifact,
+            CompletableFuture<VerifiedImage> result)
             throws IOException {
         this.loop = loop;
         this.artifact = artifact;
         this.result = result;
-        image = new MemoryFile(artifact.getDigest());
+        copy = new MemoryFile(artifact.getDigest());
         int threadCount = Math.clamp(
                 artifact.getSizeBytes() / MIN_BYTES_PER_THREAD,
                 1,
@@ -84,20 +97,20 @@ final class ImageLoad {
         threads.allowCoreThreadTimeOut(true);
     }
 
-    /** Takes a chunk that a fetch has verified. */
+    /** Takes a chunk that a fetch has verified. For a large file, hashing it again costs less than the copy. */
     void offerChunk(ChunkManifest manifest, int index, ByteBuf data) {
-        if (backlog.get() >= MAX_BACKLOG_CHUNKS || result.isDone()) {
+        if (isMappable() || backlog.get() >= MAX_BACKLOG_CHUNKS || result.isDone()) {
             return;
         }
         backlog.incrementAndGet();
         ByteBuf retained = data.retainedDuplicate();
         CompletableFuture<?> write = CompletableFuture.runAsync(() -> writeChunk(manifest, index, retained), threads)
-                // A chunk whose write has failed is written again by readChunks, which reports the cause.
+                // A chunk whose write has failed is written again by copyBlocks, which reports the cause.
                 .handle((unused, cause) -> {
                     retained.release();
                     return backlog.decrementAndGet();
                 });
-        pendingWrites = CompletableFuture.allOf(pendingWrites, write);
+        pendingWork = CompletableFuture.allOf(pendingWork, write);
     }
 
     /**
@@ -106,15 +119,19 @@ final class ImageLoad {
      */
     void readRemainingChunks(CacheEntry entry, Consumer<String> damageListener) {
         Path file = entry.getFile();
-        CompletableFuture<Path> sealed = findApprovedManifest(entry)
-                .thenCombine(pendingWrites, (manifest, unused) -> manifest)
-                .thenCompose(manifest -> startReaders(file, manifest))
-                .thenApplyAsync(unused -> sealImage(), threads);
-        pendingWrites = sealed.handle((path, cause) -> path);
-        sealed.whenCompleteAsync(
-                (path, failure) -> {
+        CompletableFuture<VerifiedImage> verified = findApprovedManifest(entry)
+                .thenCombine(pendingWork, (manifest, unused) -> manifest)
+                .thenComposeAsync(manifest -> verifyFile(file, manifest), threads)
+                .whenComplete((image, failure) -> {
+                    if (failure != null) {
+                        releaseLeasedFile();
+                    }
+                });
+        pendingWork = verified.handle((image, cause) -> image);
+        verified.whenCompleteAsync(
+                (image, failure) -> {
                     if (failure == null) {
-                        result.complete(path);
+                        result.complete(image);
                     } else if (failure.getCause() instanceof DamageException damage) {
                         damageListener.accept(String.valueOf(damage.getMessage()));
                     } else {
@@ -131,37 +148,82 @@ final class ImageLoad {
             if (manifest == null || !manifest.getArtifact().equals(artifact)) {
                 throw new IOException("its chunk manifest is not the approved one");
             }
-            if (Files.size(entry.getFile()) != artifact.getSizeBytes()) {
-                throw new IOException("its size is not " + artifact.getSizeBytes() + " bytes");
-            }
             return CompletableFuture.completedFuture(manifest);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(new DamageException(e.toString()));
         }
     }
 
-    private CompletableFuture<Void> startReaders(Path file, ChunkManifest manifest) {
+    private CompletableFuture<VerifiedImage> verifyFile(Path file, ChunkManifest manifest) {
+        LeasedFile leased = isMappable() ? LeasedFile.tryAcquire(file) : null;
+        leasedFile = leased;
         AtomicInteger nextIndex = new AtomicInteger();
-        return CompletableFuture.allOf(Stream.generate(
-                        () -> CompletableFuture.runAsync(() -> readChunks(file, manifest, nextIndex), threads))
+        if (leased == null) {
+            return runReaders(() -> copyBlocks(file, manifest, nextIndex)).thenApply(unused -> sealCopy());
+        }
+        return runReaders(() -> verifyMapping(leased.getMapping(), manifest, nextIndex))
+                .thenApply(unused -> leased.toImage());
+    }
+
+    private boolean isMappable() {
+        return artifact.getSizeBytes() >= MappedFile.MIN_BYTES;
+    }
+
+    private CompletableFuture<Void> runReaders(Runnable reader) {
+        return CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(reader, threads))
                 .limit(threads.getCorePoolSize())
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    private void verifyMapping(MappedFile mapping, ChunkManifest manifest, AtomicInteger nextIndex) {
+        try {
+            requireApprovedSize(mapping.getSizeBytes());
+            visitBlocks(manifest, nextIndex, (firstIndex, endIndex) -> {
+                MemorySegment block = mapping.mapBlock(manifest.getChunkOffset(firstIndex));
+                verifyBlock(manifest, firstIndex, endIndex, block.asByteBuffer());
+            });
+        } catch (IOException | InternalError e) {
+            throw new DamageException(e.toString());
+        }
+    }
+
     /** A block stays in the CPU's cache from its read through its hashes to its write. */
-    private void readChunks(Path file, ChunkManifest manifest, AtomicInteger nextIndex) {
-        int chunksPerBlock = PagePrefaulter.HUGE_PAGE_BYTES / manifest.getChunkBytes();
+    private void copyBlocks(Path file, ChunkManifest manifest, AtomicInteger nextIndex) {
         try (BlockReader source = new BlockReader(file, artifact.getSizeBytes())) {
-            for (int index = nextIndex.getAndAdd(chunksPerBlock);
-                    index < manifest.getChunkCount() && !result.isDone();
-                    index = nextIndex.getAndAdd(chunksPerBlock)) {
-                int endIndex = Math.min(index + chunksPerBlock, manifest.getChunkCount());
-                if (!IntStream.range(index, endIndex).allMatch(writtenChunks::contains)) {
-                    copyBlock(source, manifest, index, endIndex);
+            requireApprovedSize(Files.size(file));
+            visitBlocks(manifest, nextIndex, (firstIndex, endIndex) -> {
+                if (!IntStream.range(firstIndex, endIndex).allMatch(writtenChunks::contains)) {
+                    copyBlock(source, manifest, firstIndex, endIndex);
                 }
-            }
+            });
         } catch (IOException e) {
             throw new DamageException(e.toString());
+        }
+    }
+
+    private void requireApprovedSize(long sizeBytes) throws IOException {
+        if (sizeBytes != artifact.getSizeBytes()) {
+            throw new IOException("its size is not " + artifact.getSizeBytes() + " bytes");
+        }
+    }
+
+    /** Takes blocks from the readers' shared {@code nextIndex} until none is left, or the load has ended. */
+    private void visitBlocks(ChunkManifest manifest, AtomicInteger nextIndex, BlockVisitor visitor) throws IOException {
+        int chunksPerBlock = BlockReader.BLOCK_BYTES / manifest.getChunkBytes();
+        for (int index = nextIndex.getAndAdd(chunksPerBlock);
+                index < manifest.getChunkCount() && !result.isDone();
+                index = nextIndex.getAndAdd(chunksPerBlock)) {
+            visitor.visitBlock(index, Math.min(index + chunksPerBlock, manifest.getChunkCount()));
+        }
+    }
+
+    private static void verifyBlock(ChunkManifest manifest, int firstIndex, int endIndex, ByteBuffer block)
+            throws IOException {
+        for (int index = firstIndex; index < endIndex; index++) {
+            int offset = (index - firstIndex) * manifest.getChunkBytes();
+            if (!manifest.verifyChunk(index, block.slice(offset, manifest.getChunkLength(index)))) {
+                throw new IOException("chunk " + index + " does not match its approved hash");
+            }
         }
     }
 
@@ -169,12 +231,9 @@ final class ImageLoad {
             throws IOException {
         ByteBuf block = source.readBlock(manifest.getChunkOffset(firstIndex));
         try {
+            verifyBlock(manifest, firstIndex, endIndex, block.nioBuffer().slice());
             for (int index = firstIndex; index < endIndex; index++) {
-                ByteBuf data = block.readSlice(manifest.getChunkLength(index));
-                if (!manifest.verifyChunk(index, data.nioBuffer())) {
-                    throw new IOException("chunk " + index + " does not match its approved hash");
-                }
-                writeChunk(manifest, index, data);
+                writeChunk(manifest, index, block.readSlice(manifest.getChunkLength(index)));
             }
         } finally {
             block.release();
@@ -183,16 +242,16 @@ final class ImageLoad {
 
     private void writeChunk(ChunkManifest manifest, int index, ByteBuf data) {
         try {
-            image.writeBytes(data.nioBuffer(), manifest.getChunkOffset(index));
+            copy.writeBytes(data.nioBuffer(), manifest.getChunkOffset(index));
             writtenChunks.add(index);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private Path sealImage() {
+    private VerifiedImage sealCopy() {
         try {
-            return image.seal();
+            return VerifiedImage.ofImmutableFile(copy.seal());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -209,12 +268,23 @@ final class ImageLoad {
     /** Cancels the load, or gives up the image. */
     void close() {
         result.cancel(false);
-        threads.execute(() -> {
-            try {
-                image.close();
-            } catch (IOException e) {
-                LOG.warn("cannot close the image of {}: {}", artifact.getDigest(), e.toString());
-            }
-        });
+        pendingWork.thenRunAsync(this::closeFiles, threads);
+    }
+
+    private void closeFiles() {
+        releaseLeasedFile();
+        try {
+            copy.close();
+        } catch (IOException e) {
+            LOG.warn("cannot close the image of {}: {}", artifact.getDigest(), e.toString());
+        }
+    }
+
+    private void releaseLeasedFile() {
+        LeasedFile leased = leasedFile;
+        leasedFile = null;
+        if (leased != null) {
+            leased.close();
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.transfer.CpuBudget;
 import com.dinvale.modelpool.core.transfer.FetchPriority;
 import com.dinvale.modelpool.transport.*;
@@ -35,6 +36,7 @@ public final class TransferEngine {
     private final Map<String, CompletableFuture<Path>> prefetches = new HashMap<>();
 
     private final ArtifactCache cache;
+    private final ResidentFiles residentFiles;
     private final ChunkVerifier verifier;
     private final Downloader downloader;
     private final Transport.Listener listener;
@@ -55,6 +57,7 @@ public final class TransferEngine {
         this.settings = settings;
         this.tracker = tracker;
         this.threadInitializer = threadInitializer;
+        residentFiles = new ResidentFiles(threadInitializer);
         try {
             cache = new ArtifactCache(
                     node.dataDirectory(), settings.cacheBytes(), demands::containsKey, this::reportDropped);
@@ -64,6 +67,7 @@ public final class TransferEngine {
                     "cannot open the artifact cache in " + node.dataDirectory() + ": " + e, e);
         }
         while (!settings.cacheEnabled() && cache.evictEntry()) {}
+        updateResidentFiles();
         Transport transport = new Transport(loop, node.security());
         verifier = new ChunkVerifier(loop, budget, threadInitializer);
         downloader = new Downloader(
@@ -99,18 +103,27 @@ public final class TransferEngine {
         }
     }
 
-    /** Completes {@code image} with the path of a verified, sealed copy. The caller must hold a lease on {@code digest}. */
-    public void loadImage(String digest, CompletableFuture<Path> image) {
+    /** Verifies the artifact, and completes {@code image}. The caller must hold a lease on {@code digest}. */
+    public void loadImage(String digest, CompletableFuture<VerifiedImage> image) {
         Objects.requireNonNull(demands.get(digest), digest).addImage(image);
+        updateResidentFiles();
     }
 
     @SuppressWarnings("UndefinedEquals") // An image is identified by its future.
-    public void releaseImage(String digest, CompletableFuture<Path> image) {
+    public void releaseImage(String digest, CompletableFuture<VerifiedImage> image) {
         Demand demand = demands.get(digest);
-        ImageLoad load = demand == null ? null : demand.images.remove(image);
-        if (load != null) {
-            load.close();
+        if (demand != null && demand.images.containsKey(image)) {
+            demand.images.remove(image).close();
+            demand.loaded = true;
+            updateResidentFiles();
         }
+    }
+
+    private void updateResidentFiles() {
+        List<CacheEntry> entries = cache.listServableEntries().stream()
+                .filter(entry -> !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).loaded)
+                .toList();
+        residentFiles.updateEntries(entries, demands.values().stream().anyMatch(demand -> !demand.images.isEmpty()));
     }
 
     /** Fetches {@code artifact} without keeping a lease. A load that lacks cache space cancels the fetch. */
@@ -162,6 +175,7 @@ public final class TransferEngine {
     }
 
     private void reportDropped(String digest) {
+        updateResidentFiles();
         if (introduced) {
             tracker.accept(TrackerRequest.newBuilder().addDroppedDigests(digest).build());
         }
@@ -178,6 +192,7 @@ public final class TransferEngine {
     public void close() {
         List.copyOf(demands.values()).forEach(Demand::cancelWork);
         listener.close();
+        residentFiles.close();
         verifier.close();
         try {
             cache.close();
@@ -190,9 +205,11 @@ public final class TransferEngine {
     private final class Demand {
         private final ApprovedArtifact artifact;
         private final List<CompletableFuture<Path>> leases = new ArrayList<>();
-        private final IdentityHashMap<CompletableFuture<Path>, ImageLoad> images = new IdentityHashMap<>();
+        private final IdentityHashMap<CompletableFuture<VerifiedImage>, ImageLoad> images = new IdentityHashMap<>();
         private FetchPriority priority = FetchPriority.STANDARD;
         private @Nullable Fetch fetch;
+        /** A replica has loaded the artifact, so no load is likely to need its file soon. */
+        private boolean loaded;
 
         Demand(ApprovedArtifact artifact) {
             this.artifact = artifact;
@@ -213,7 +230,7 @@ public final class TransferEngine {
             }
         }
 
-        void addImage(CompletableFuture<Path> image) {
+        void addImage(CompletableFuture<VerifiedImage> image) {
             try {
                 ImageLoad load = new ImageLoad(loop, threadInitializer, artifact, image);
                 images.put(image, load);
@@ -316,6 +333,7 @@ public final class TransferEngine {
             } else if (entry != null) {
                 cache.removeEntry(entry);
             }
+            updateResidentFiles();
         }
     }
 }

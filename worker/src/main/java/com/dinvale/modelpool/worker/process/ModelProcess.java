@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.TensorSpec;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ProcessTree;
@@ -57,7 +58,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private ModelPolicy model;
     private BitSet exclusiveSlots = new BitSet();
     private @Nullable ModelConnection control;
-    private @Nullable Path artifact;
+    private @Nullable VerifiedImage artifact;
     private @Nullable MemoryLimit memoryLimit;
     private @Nullable RequestRunner runner;
     private final long createdNanos;
@@ -108,11 +109,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         events.onExited();
     }
 
-    private void onImageLoaded(Path file, @Nullable Throwable failure) {
+    private void onImageLoaded(VerifiedImage verified, @Nullable Throwable failure) {
         if (failure != null) {
             reportFailure(ReplicaFailure.Kind.FETCH_FAILED, String.valueOf(failure.getMessage()));
         } else if (state == State.STARTING) {
-            artifact = file;
+            artifact = verified;
             handOverNanos = context.loop().getNanos();
             context.affinityUpdater().run();
             onStartProgress();
@@ -147,7 +148,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             if (artifact == null) {
                 events.onStarted();
             } else {
-                sendLoad(control, artifact);
+                sendLoad(control, artifact.path());
             }
         }
     }
@@ -194,6 +195,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
+        if (!Objects.requireNonNull(artifact).unchanged().getAsBoolean()) {
+            reportFailure(
+                    ReplicaFailure.Kind.FETCH_FAILED, "the cached artifact was opened for writing during the load");
+            return;
+        }
         if (!Objects.requireNonNull(memoryLimit).finishLoad()) {
             reportExcessMemory();
             return;

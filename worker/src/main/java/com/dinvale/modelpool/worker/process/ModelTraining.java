@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -43,7 +44,7 @@ public final class ModelTraining implements ReplicaHost.Events {
                         .setDeadlineNanos(TIMEOUT.toNanos())
                         .build(),
                 this,
-                () -> CompletableFuture.completedFuture(artifact));
+                () -> CompletableFuture.completedFuture(VerifiedImage.ofImmutableFile(artifact)));
         process.startProcess();
     }
 
