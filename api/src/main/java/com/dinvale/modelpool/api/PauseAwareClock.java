@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * only for time in which its messages could have been read. Leases and deadlines must use the real clock.
  *
  * <p>It advances by at most two periods between readings, so its owner must read it every {@code periodNanos} while it
- * measures something. A timeout should span several periods. {@link PauseAwareScheduler} does the reading for timeouts.
+ * measures something. A timeout should span several periods. An owner without periodic checks uses {@link PauseAwareScheduler}.
  */
 public final class PauseAwareClock {
     private final LongSupplier realClock;

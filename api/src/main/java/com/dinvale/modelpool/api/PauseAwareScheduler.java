@@ -1,49 +1,37 @@
 package com.dinvale.modelpool.api;
 
-/** Timeouts on a {@link PauseAwareClock}. It wakes its thread every {@code periodNanos} only while a timeout is pending. */
+/**
+ * The rule of {@link PauseAwareClock} for a thread that sleeps until its timeout is due, so that it needs no periodic
+ * wake-up. A timer that fires over {@code toleranceNanos} late shows a pause, during which the awaited reply may have
+ * arrived unread. The timeout is then extended once by that lateness, and by at most its own length.
+ */
 public final class PauseAwareScheduler implements Scheduler {
     private final Scheduler realScheduler;
-    private final PauseAwareClock clock;
-    private final long periodNanos;
-    private int pendingCount;
-    private boolean tickScheduled;
+    private final long toleranceNanos;
 
-    public PauseAwareScheduler(Scheduler realScheduler, long periodNanos) {
+    public PauseAwareScheduler(Scheduler realScheduler, long toleranceNanos) {
         this.realScheduler = realScheduler;
-        this.periodNanos = periodNanos;
-        clock = new PauseAwareClock(realScheduler::getNanos, periodNanos);
+        this.toleranceNanos = toleranceNanos;
     }
 
     @Override
     public long getNanos() {
-        return clock.getNanos();
+        return realScheduler.getNanos();
     }
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        pendingCount++;
-        scheduleTick();
         return new Timeout(delayNanos, task);
     }
 
-    private void scheduleTick() {
-        if (!tickScheduled && pendingCount > 0) {
-            tickScheduled = true;
-            realScheduler.schedule(periodNanos, () -> {
-                long _ = clock.getNanos();
-                tickScheduled = false;
-                scheduleTick();
-            });
-        }
-    }
-
     private final class Timeout implements Timer, Runnable {
+        private final long delayNanos;
         private final long dueNanos;
         private final Runnable task;
         private Timer realTimer;
-        private boolean ended;
 
         Timeout(long delayNanos, Runnable task) {
+            this.delayNanos = delayNanos;
             this.task = task;
             dueNanos = getNanos() + delayNanos;
             realTimer = realScheduler.schedule(delayNanos, this);
@@ -51,23 +39,17 @@ public final class PauseAwareScheduler implements Scheduler {
 
         @Override
         public void run() {
-            long remainingNanos = dueNanos - getNanos();
-            if (remainingNanos > 0) {
-                realTimer = realScheduler.schedule(remainingNanos, this);
+            long latenessNanos = getNanos() - dueNanos;
+            if (latenessNanos > toleranceNanos) {
+                realTimer = realScheduler.schedule(Math.min(latenessNanos, delayNanos), task);
             } else {
-                ended = true;
-                pendingCount--;
                 task.run();
             }
         }
 
         @Override
         public void cancel() {
-            if (!ended) {
-                ended = true;
-                pendingCount--;
-                realTimer.cancel();
-            }
+            realTimer.cancel();
         }
     }
 }

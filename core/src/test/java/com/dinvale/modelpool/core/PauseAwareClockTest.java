@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.PauseAwareScheduler;
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PauseAwareClockTest {
     private final VirtualScheduler runTime = new VirtualScheduler();
@@ -43,61 +45,30 @@ class PauseAwareClockTest {
         assertThat(runCount).hasValue(1);
     }
 
-    @Test
-    void timeoutThatFallsInAPauseWaitsForItsRemainder() {
+    /** The timeout is due at 100, and its thread does not run until {@code resumeNanos}. */
+    @ParameterizedTest
+    @CsvSource({"90, 100, 1", "110, 110, 1", "140, 180, 2", "5000, 5100, 2"})
+    void timeoutThatFallsInAPauseIsExtendedOnce(long resumeNanos, long expectedNanos, int expectedWakeCount) {
+        AtomicInteger wakeCount = new AtomicInteger();
         AtomicInteger runCount = new AtomicInteger();
-        PauseAwareScheduler sparseClock = new PauseAwareScheduler(
-                new Scheduler() {
-                    @Override
-                    public long getNanos() {
-                        return runTime.getNanos();
-                    }
+        Scheduler pausedThread = new Scheduler() {
+            @Override
+            public long getNanos() {
+                return runTime.getNanos();
+            }
 
-                    @Override
-                    public Timer schedule(long delayNanos, Runnable task) {
-                        long dueNanos = getNanos() + delayNanos;
-                        boolean paused = dueNanos > 30 && dueNanos < 5_000;
-                        return runTime.schedule(paused ? 5_000 - getNanos() : delayNanos, task);
-                    }
-                },
-                10);
-        sparseClock.schedule(100, runCount::incrementAndGet);
-        runTime.advanceBy(5_049);
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                wakeCount.incrementAndGet();
+                return runTime.schedule(Math.max(delayNanos, resumeNanos - getNanos()), task);
+            }
+        };
+        new PauseAwareScheduler(pausedThread, 10).schedule(100, runCount::incrementAndGet);
+        runTime.advanceBy(expectedNanos - 1);
         assertThat(runCount).hasValue(0);
         runTime.advanceBy(1);
         assertThat(runCount).hasValue(1);
-    }
-
-    @Test
-    void schedulerWithoutPendingTimeoutsDoesNotWakeItsThread() {
-        AtomicInteger wakeCount = new AtomicInteger();
-        PauseAwareScheduler counted = new PauseAwareScheduler(
-                new Scheduler() {
-                    @Override
-                    public long getNanos() {
-                        return runTime.getNanos();
-                    }
-
-                    @Override
-                    public Timer schedule(long delayNanos, Runnable task) {
-                        wakeCount.incrementAndGet();
-                        return runTime.schedule(delayNanos, task);
-                    }
-                },
-                10);
-        Scheduler.Timer expired = counted.schedule(30, () -> {});
-        Scheduler.Timer cancelled = counted.schedule(1_000, () -> {});
-        runTime.advanceBy(50);
-        expired.cancel();
-        cancelled.cancel();
-        cancelled.cancel();
-        wakeCount.set(0);
         runTime.advanceBy(10_000);
-        assertThat(wakeCount).hasValue(0);
-
-        AtomicInteger runCount = new AtomicInteger();
-        counted.schedule(100, runCount::incrementAndGet);
-        runTime.advanceBy(100);
-        assertThat(runCount).hasValue(1);
+        assertThat(wakeCount).hasValue(expectedWakeCount);
     }
 }

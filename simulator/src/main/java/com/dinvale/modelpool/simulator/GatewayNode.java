@@ -143,12 +143,17 @@ final class GatewayNode extends Node {
                 return;
             }
             PromiseChecker.Request request = world.checker.startRequest(process, model, 70 * World.MILLISECOND);
-            coordinator.getQuotas().acquireToken(model, new TokenCallback() {
+            coordinator.getQuotas().acquireToken(model, false, new TokenCallback() {
                 @Override
                 public void onTokenGranted() {
                     request.recordReply();
                     world.checker.recordAdmission(model);
                     onDecision.accept(true);
+                }
+
+                @Override
+                public void onQuotaOverdrawn() {
+                    onTokenGranted();
                 }
 
                 @Override

@@ -59,7 +59,7 @@ class QuotaOverdraftTest {
         world.time.advanceBy(isolatedMillis * MILLISECOND);
         Decisions decisions = new Decisions();
         for (int millis = 0; millis < 2000; millis++) {
-            world.gateways.forEach(gateway -> gateway.getQuotas().acquireToken(MODEL, decisions));
+            world.gateways.forEach(gateway -> gateway.getQuotas().acquireToken(MODEL, false, decisions));
             world.time.advanceBy(MILLISECOND);
         }
 
@@ -75,9 +75,9 @@ class QuotaOverdraftTest {
         Decisions firstAttempts = new Decisions();
         Decisions duplicates = new Decisions();
         for (int millis = 0; millis < 20_000; millis++) {
-            world.selectRandom(world.gateways).getQuotas().acquireSpareToken(MODEL, duplicates);
+            world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, true, duplicates);
             if (millis % 12 == 0) {
-                world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, firstAttempts);
+                world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, false, firstAttempts);
             }
             world.time.advanceBy(MILLISECOND);
         }
@@ -93,7 +93,7 @@ class QuotaOverdraftTest {
         startPool(Priority.CRITICAL);
         Decisions decisions = new Decisions();
         for (int index = 0; index < 10_000; index++) {
-            world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, decisions);
+            world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, false, decisions);
             world.time.advanceBy((long) (world.random.nextExponential() / (0.83 * RATE) * SECOND));
         }
 

@@ -11,7 +11,6 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
-import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.PayloadHost;
 import com.dinvale.modelpool.core.routing.Router;
@@ -144,12 +143,7 @@ public final class GatewayCore<P> {
 
         @Override
         public void acquireToken(ModelPolicy model, boolean duplicate, TokenCallback callback) {
-            QuotaManager quotas = coordinator.getQuotas();
-            if (duplicate) {
-                quotas.acquireSpareToken(model.getName(), callback);
-            } else {
-                quotas.acquireToken(model.getName(), callback);
-            }
+            coordinator.getQuotas().acquireToken(model.getName(), duplicate, callback);
         }
 
         @Override

@@ -18,7 +18,7 @@ final class BorrowedShares {
     BorrowedShares(PeerGroup peers, ModelShare share) {
         this.peers = peers;
         this.share = share;
-        bucket = share.getBucket();
+        bucket = share.bucket;
         request = ShareRequest.newBuilder().setAggregateId(peers.createId()).build();
     }
 
@@ -39,7 +39,7 @@ final class BorrowedShares {
     }
 
     boolean isAnswered(long nowNanos) {
-        return peers.getSessions().stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
+        return peers.sessions.stream().noneMatch(peer -> isAnswerMissing(peer, nowNanos));
     }
 
     private boolean isAnswerMissing(PeerSession peer, long nowNanos) {
@@ -62,7 +62,7 @@ final class BorrowedShares {
     }
 
     void sendRequests(long nowNanos) {
-        for (PeerSession peer : peers.getSessions()) {
+        for (PeerSession peer : peers.sessions) {
             if (isAnswerMissing(peer, nowNanos)) {
                 share.sendEntry(peer, QuotaEntry.newBuilder().setShareRequest(request));
             }

@@ -3,12 +3,13 @@ package com.dinvale.modelpool.core.quota;
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import java.util.function.Consumer;
 
 /** Decides one model's requests at one gateway. {@link QuotaProtocol} gets the tokens that the own bucket lacks. */
 final class ModelQuota {
+    final QuotaProtocol protocol;
     private final PeerGroup peers;
     private final ModelShare share;
-    private final QuotaProtocol protocol;
 
     /** For a critical model: the whole quota, which is this gateway's only limit while contact is lost. */
     private final TokenBucket ceiling = new TokenBucket();
@@ -19,17 +20,13 @@ final class ModelQuota {
     private double peakBeforePause;
     private long backlogUntilNanos;
 
-    ModelQuota(PeerGroup peers, ModelShare share, QuotaProtocol protocol, long nowNanos) {
+    ModelQuota(PeerGroup peers, ModelShare share, Consumer<QuotaProtocol> roleListener, long nowNanos) {
         this.peers = peers;
         this.share = share;
-        this.protocol = protocol;
+        protocol = new QuotaProtocol(peers, share, roleListener);
         setPolicy(share.getPolicy(), nowNanos);
         ceiling.addTokens(share.getBurst(), nowNanos);
         duplicates.addTokens(share.getBurst(), nowNanos);
-    }
-
-    QuotaProtocol getProtocol() {
-        return protocol;
     }
 
     void setPolicy(ModelPolicy policy, long nowNanos) {
@@ -44,26 +41,28 @@ final class ModelQuota {
      */
     void limitBacklog(long pauseStartNanos, long nowNanos, long untilNanos) {
         if (nowNanos >= backlogUntilNanos) {
-            peakBeforePause = share.getLocalDemand().getPeak(pauseStartNanos);
+            peakBeforePause = share.localDemand.getPeak(pauseStartNanos);
         }
         backlogUntilNanos = untilNanos;
     }
 
     private boolean exceedsBacklogLimit(long nowNanos) {
         return nowNanos < backlogUntilNanos
-                && peers.getStanding().ownShare() < 1
-                && share.getLocalDemand().getLevel(nowNanos) > Math.max(peakBeforePause, share.getOwnCapacity() / 2);
+                && peers.ownShare < 1
+                && share.localDemand.getLevel(nowNanos) > Math.max(peakBeforePause, share.getOwnCapacity() / 2);
     }
 
-    void acquireToken(TokenCallback callback, long nowNanos) {
-        if (share.isCritical()) {
+    void acquireToken(boolean duplicate, TokenCallback callback, long nowNanos) {
+        if (duplicate) {
+            admitDuplicate(callback, nowNanos);
+        } else if (share.isCritical()) {
             admitCritical(callback, nowNanos);
         } else if (exceedsBacklogLimit(nowNanos)) {
             share.denyToken(callback, Long.MAX_VALUE);
         } else if (protocol.takeToken(nowNanos)) {
             callback.onTokenGranted();
         } else if (protocol.isQuotaExhausted(nowNanos) || !protocol.awaitToken(callback, nowNanos)) {
-            share.denyToken(callback, share.getBucket().getEmptyNanos(nowNanos));
+            share.denyToken(callback, share.bucket.getEmptyNanos(nowNanos));
         }
     }
 
@@ -76,7 +75,7 @@ final class ModelQuota {
         boolean covered = protocol.takeToken(nowNanos);
         if (!covered && !peers.isDegraded(nowNanos)) {
             if (protocol.isQuotaExhausted(nowNanos)) {
-                share.denyToken(callback, share.getBucket().getEmptyNanos(nowNanos));
+                share.denyToken(callback, share.bucket.getEmptyNanos(nowNanos));
                 return;
             }
             covered = protocol.incurDebt(nowNanos);
@@ -89,8 +88,8 @@ final class ModelQuota {
         }
     }
 
-    void acquireSpareToken(TokenCallback callback, long nowNanos) {
-        TokenBucket bucket = share.getBucket();
+    private void admitDuplicate(TokenCallback callback, long nowNanos) {
+        TokenBucket bucket = share.bucket;
         if (bucket.getDeficit(nowNanos) <= bucket.getCapacity() * THRESHOLDS.shortFraction()
                 && bucket.takeTokens(1, nowNanos) == 1) {
             callback.onTokenGranted();

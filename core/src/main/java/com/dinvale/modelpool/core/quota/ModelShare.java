@@ -8,9 +8,9 @@ import com.dinvale.modelpool.api.proto.QuotaEntry;
 
 /** The part of one model's quota that a gateway holds: its own share, less what is lent, plus what is borrowed. */
 final class ModelShare {
+    final TokenBucket bucket = new TokenBucket();
+    final DemandMeter localDemand = new DemandMeter();
     private final PeerGroup peers;
-    private final TokenBucket bucket = new TokenBucket();
-    private final DemandMeter localDemand = new DemandMeter();
     private ModelPolicy policy;
     private double lentFraction;
     private double borrowedShare;
@@ -41,22 +41,14 @@ final class ModelShare {
         return (long) Math.min(TokenBucket.MAX_WAIT_NANOS, 1e9 * getBurst() / policy.getQuotaRate());
     }
 
-    TokenBucket getBucket() {
-        return bucket;
-    }
-
-    DemandMeter getLocalDemand() {
-        return localDemand;
-    }
-
     /** Returns the capacity of the gateway's own share, whatever is lent or borrowed. */
     double getOwnCapacity() {
-        return getBurst() * peers.getStanding().ownShare();
+        return getBurst() * peers.ownShare;
     }
 
     /** Returns the fraction of the quota that fills the bucket. */
     double getFraction() {
-        return peers.getStanding().ownShare() * (1 - lentFraction) + borrowedShare;
+        return peers.ownShare * (1 - lentFraction) + borrowedShare;
     }
 
     int getEscrowCount() {

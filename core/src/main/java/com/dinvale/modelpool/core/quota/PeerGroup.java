@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.quota;
 
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.Collection;
@@ -12,27 +13,29 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the quotas of all models share: the other gateways, this gateway's standing among them, and timers. */
+/** What the quotas of all models share: the other gateways, what this gateway may do among them, and timers. */
 final class PeerGroup {
+    /** A live view. */
+    final Collection<PeerSession> sessions;
+
+    /** The fraction of every quota that belongs to this gateway. */
+    double ownShare;
+
+    boolean canLend;
+    boolean canAggregate;
+    long maxRoundTripNanos;
+    long sentEntryCount;
+    long waitedRequestCount;
+
     private final String gatewayId;
     private final Scheduler clock;
     private final LongSupplier shareExpirer;
     private final Consumer<String> sender;
-    private final Collection<PeerSession> sessions;
     private final Set<PeerSession> unflushedSessions = new LinkedHashSet<>();
-    private Standing standing = new Standing(0, false, false, 0);
     private long degradedUntilNanos;
     private long lastId;
-    private long sentEntryCount;
-    private long waitedRequestCount;
 
-    /** @param ownShare the fraction of every quota that belongs to this gateway */
-    record Standing(double ownShare, boolean canLend, boolean canAggregate, long maxRoundTripNanos) {}
-
-    /**
-     * @param shareExpirer drops expired shares and returns the time
-     * @param sessions a live view
-     */
+    /** {@code shareExpirer} drops expired shares and returns the time. */
     PeerGroup(
             String gatewayId,
             Scheduler clock,
@@ -46,25 +49,17 @@ final class PeerGroup {
         this.sessions = sessions;
     }
 
-    Collection<PeerSession> getSessions() {
-        return sessions;
-    }
-
-    Standing getStanding() {
-        return standing;
-    }
-
-    void setStanding(Standing newStanding) {
-        standing = newStanding;
-    }
-
     long createId() {
         return ++lastId;
     }
 
     /** Gives {@code task} the time, after dropping the shares that have expired by then. */
-    Scheduler.Timer schedule(long delayNanos, LongConsumer task) {
-        return clock.schedule(delayNanos, () -> task.accept(shareExpirer.getAsLong()));
+    void schedule(long delayNanos, LongConsumer task) {
+        clock.schedule(delayNanos, () -> task.accept(shareExpirer.getAsLong()));
+    }
+
+    CoalescingTimer createTimer(LongConsumer task) {
+        return new CoalescingTimer(clock, () -> task.accept(shareExpirer.getAsLong()));
     }
 
     /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
@@ -80,7 +75,7 @@ final class PeerGroup {
     @Nullable
     PeerSession selectArbiter(String modelName, long nowNanos) {
         PeerSession best = null;
-        long bestRank = standing.canAggregate() ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
+        long bestRank = canAggregate ? computeRank(modelName, gatewayId) : Long.MIN_VALUE;
         for (PeerSession session : sessions) {
             long rank = computeRank(modelName, session.gatewayId);
             if (rank > bestRank && session.canAggregate && session.isInContact(nowNanos)) {
@@ -121,17 +116,5 @@ final class PeerGroup {
             }
         }
         unflushedSessions.clear();
-    }
-
-    long getSentEntryCount() {
-        return sentEntryCount;
-    }
-
-    long getWaitedRequestCount() {
-        return waitedRequestCount;
-    }
-
-    void countWaitedRequest() {
-        waitedRequestCount++;
     }
 }

@@ -51,8 +51,6 @@ public final class QuotaManager {
      */
     private long rejoinUntilNanos;
 
-    private long maxRoundTripNanos;
-
     /**
      * @param clock must be far above 0, which stands for "never"
      * @param leaseExpiryNanos the end of the approval lease; without a lease, a gateway has no shares
@@ -67,28 +65,19 @@ public final class QuotaManager {
         shareStartNanos = clock.getNanos() + THRESHOLDS.getReclaimNanos();
     }
 
-    /** Takes one token of the model's quota. Calls back once: during this call, or after asking the aggregator. */
-    public void acquireToken(String modelName, TokenCallback callback) {
-        long nowNanos = expireShares();
-        ModelQuota model = models.get(modelName);
-        if (model == null) {
-            callback.onTokenDenied(THRESHOLDS.contactNanos());
-        } else {
-            model.acquireToken(callback, nowNanos);
-        }
-    }
-
     /**
-     * Admits a hedge or failover of a request that another gateway may have admitted, without taking a token that a first
-     * attempt needs. Calls back during this call.
+     * Takes one token of the model's quota. Calls back once: during this call, or after asking the aggregator.
+     *
+     * @param duplicate whether another gateway may have admitted the request too. It then never waits, and takes no token
+     *     that a first attempt needs.
      */
-    public void acquireSpareToken(String modelName, TokenCallback callback) {
+    public void acquireToken(String modelName, boolean duplicate, TokenCallback callback) {
         long nowNanos = expireShares();
         ModelQuota model = models.get(modelName);
         if (model == null) {
             callback.onTokenDenied(THRESHOLDS.contactNanos());
         } else {
-            model.acquireSpareToken(callback, nowNanos);
+            model.acquireToken(duplicate, callback, nowNanos);
         }
     }
 
@@ -105,7 +94,7 @@ public final class QuotaManager {
 
     /** Returns the fraction of every quota that belongs to this gateway. */
     public double getOwnShare() {
-        return peers.getStanding().ownShare();
+        return peers.ownShare;
     }
 
     public int getAggregatedModelCount() {
@@ -116,19 +105,19 @@ public final class QuotaManager {
     }
 
     public long getSentEntryCount() {
-        return peers.getSentEntryCount();
+        return peers.sentEntryCount;
     }
 
     /** Returns how many inference requests have waited for an aggregator. */
     public long getWaitedRequestCount() {
-        return peers.getWaitedRequestCount();
+        return peers.waitedRequestCount;
     }
 
     /** Returns null for an unknown model. */
     @Nullable
     QuotaRole findRole(String modelName) {
         ModelQuota model = models.get(modelName);
-        return model == null ? null : model.getProtocol().getRole();
+        return model == null ? null : model.protocol.getRole();
     }
 
     public void startDrain() {
@@ -145,8 +134,7 @@ public final class QuotaManager {
         }
         for (String name : List.copyOf(models.keySet())) {
             if (snapshot.findModel(name) == null) {
-                QuotaProtocol protocol =
-                        Objects.requireNonNull(models.remove(name)).getProtocol();
+                QuotaProtocol protocol = Objects.requireNonNull(models.remove(name)).protocol;
                 activeProtocols.remove(protocol);
                 protocol.close();
             }
@@ -155,9 +143,8 @@ public final class QuotaManager {
             ModelQuota model = models.get(modelPolicy.getName());
             if (model == null) {
                 ModelShare share = new ModelShare(peers, modelPolicy, nowNanos);
-                share.getBucket().addTokens(fillNewModels ? share.getBurst() : 0, nowNanos);
-                QuotaProtocol protocol = new QuotaProtocol(peers, share, activeProtocols::add);
-                models.put(modelPolicy.getName(), new ModelQuota(peers, share, protocol, nowNanos));
+                share.bucket.addTokens(fillNewModels ? share.getBurst() : 0, nowNanos);
+                models.put(modelPolicy.getName(), new ModelQuota(peers, share, activeProtocols::add, nowNanos));
             } else {
                 model.setPolicy(modelPolicy, nowNanos);
             }
@@ -188,7 +175,7 @@ public final class QuotaManager {
             active = !active;
             applyShares(nowNanos);
         }
-        updateStanding(nowNanos);
+        updatePermissions(nowNanos);
         return nowNanos;
     }
 
@@ -199,9 +186,9 @@ public final class QuotaManager {
             applyShares(nowNanos);
         }
         double reachableShare = getOwnShare();
-        maxRoundTripNanos = 0;
+        peers.maxRoundTripNanos = 0;
         for (PeerSession session : sessions.values()) {
-            maxRoundTripNanos = Math.max(maxRoundTripNanos, session.roundTripNanos);
+            peers.maxRoundTripNanos = Math.max(peers.maxRoundTripNanos, session.roundTripNanos);
             reachableShare += nowNanos - session.lastHeardNanos < 2 * THRESHOLDS.tickNanos() ? session.share : 0;
         }
         if (reachableShare < 1 - TokenBucket.EPSILON) {
@@ -209,7 +196,7 @@ public final class QuotaManager {
         } else {
             rejoinUntilNanos = 0;
         }
-        updateStanding(nowNanos);
+        updatePermissions(nowNanos);
         maintainLoans(nowNanos);
     }
 
@@ -249,15 +236,14 @@ public final class QuotaManager {
         for (QuotaEntry entry : batch.getEntriesList()) {
             ModelQuota model = models.get(entry.getModel());
             if (model != null) {
-                model.getProtocol().onEntry(session, entry, nowNanos);
+                model.protocol.onEntry(session, entry, nowNanos);
             }
         }
     }
 
     /** Returns the quota part of the next message to {@code peerId}. */
     public QuotaBatch takeBatch(String peerId) {
-        QuotaBatch.Builder batch =
-                QuotaBatch.newBuilder().setCanAggregate(peers.getStanding().canAggregate());
+        QuotaBatch.Builder batch = QuotaBatch.newBuilder().setCanAggregate(peers.canAggregate);
         PeerSession session = sessions.get(peerId);
         if (session != null) {
             batch.setSessionId(session.sessionId)
@@ -286,8 +272,7 @@ public final class QuotaManager {
 
     private void expireSessions(long nowNanos) {
         nextExpiryNanos = Long.MAX_VALUE;
-        // All expired loans go in one step. One by one, the first step would refill a bucket from the other expired
-        // loans.
+        // Expired loans are dropped together; otherwise dropping the first would refill a bucket from the others.
         boolean expired = false;
         for (PeerSession session : sessions.values()) {
             if (session.share > 0 && nowNanos >= session.loanExpiryNanos) {
@@ -330,18 +315,16 @@ public final class QuotaManager {
     }
 
     private void applyShares(long nowNanos) {
-        updateStanding(nowNanos);
+        updatePermissions(nowNanos);
         for (PeerSession session : sessions.values()) {
             session.share = active && nowNanos < session.loanExpiryNanos ? shares.getShare(session.gatewayId) : 0;
         }
-        models.values().forEach(model -> model.getProtocol().updateShare(nowNanos));
+        models.values().forEach(model -> model.protocol.updateShare(nowNanos));
     }
 
-    private void updateStanding(long nowNanos) {
-        peers.setStanding(new PeerGroup.Standing(
-                active ? shares.getShare(gatewayId) : 0,
-                nowNanos >= shareStartNanos,
-                active && !draining && nowNanos >= rejoinUntilNanos,
-                maxRoundTripNanos));
+    private void updatePermissions(long nowNanos) {
+        peers.ownShare = active ? shares.getShare(gatewayId) : 0;
+        peers.canLend = nowNanos >= shareStartNanos;
+        peers.canAggregate = active && !draining && nowNanos >= rejoinUntilNanos;
     }
 }

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.core.quota;
 
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
-import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import com.dinvale.modelpool.api.proto.ShareAck;
 import com.dinvale.modelpool.api.proto.ShareRequest;
@@ -26,6 +26,7 @@ final class QuotaProtocol {
     private final ModelShare share;
     private final PendingAdmissions pending;
     private final Consumer<QuotaProtocol> roleListener;
+    private final CoalescingTimer timer;
     private QuotaRole role = QuotaRole.LOCAL;
 
     /** Present in the roles AGGREGATOR and CLOSING. */
@@ -40,8 +41,6 @@ final class QuotaProtocol {
     /** As the arbiter: until this time, the last nominee's request for shares may be on its way. */
     private long nominatedUntilNanos;
 
-    private Scheduler.@Nullable Timer timer;
-    private long timerNanos;
     private boolean closed;
 
     /** {@code roleListener} is called after each transition. */
@@ -49,6 +48,7 @@ final class QuotaProtocol {
         this.peers = peers;
         this.share = share;
         this.roleListener = roleListener;
+        timer = peers.createTimer(this::onTimer);
         pending = new PendingAdmissions(share);
     }
 
@@ -69,15 +69,15 @@ final class QuotaProtocol {
 
     /** Counts a request, and takes a token for it if one is at hand. */
     boolean takeToken(long nowNanos) {
-        share.getLocalDemand().recordRequests(1, nowNanos);
+        share.localDemand.recordRequests(1, nowNanos);
         if (loan != null && loan.shouldPrefetch(nowNanos)) {
-            loan.getBorrower().countPrefetchDemand();
+            loan.borrower.countPrefetchDemand();
             scheduleTimer(nowNanos);
-            if (loan.getBorrower().takeToken(nowNanos)) {
+            if (loan.borrower.takeToken(nowNanos)) {
                 return true;
             }
         }
-        boolean taken = share.getBucket().takeTokens(1, nowNanos) == 1;
+        boolean taken = share.bucket.takeTokens(1, nowNanos) == 1;
         if (aggregate != null && role == QuotaRole.AGGREGATOR) {
             aggregate.recordDemand(1, nowNanos);
         } else if (taken && role == QuotaRole.LOCAL && share.isShort(nowNanos)) {
@@ -89,11 +89,9 @@ final class QuotaProtocol {
     /** For a request without a token: whether no other gateway has one either. */
     boolean isQuotaExhausted(long nowNanos) {
         if (loan != null) {
-            return loan.getBorrower().isQuotaExhausted(nowNanos);
+            return loan.borrower.isQuotaExhausted(nowNanos);
         }
-        return aggregate != null
-                ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares()
-                : peers.getSessions().isEmpty();
+        return aggregate != null ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares() : peers.sessions.isEmpty();
     }
 
     /** Makes {@code callback} wait for a token; returns false if none can arrive in time. */
@@ -101,7 +99,7 @@ final class QuotaProtocol {
         if (isAggregatorLost(nowNanos) || !pending.addWaiter(callback, nowNanos)) {
             return false;
         }
-        peers.countWaitedRequest();
+        peers.waitedRequestCount++;
         servePending(nowNanos);
         return true;
     }
@@ -114,7 +112,7 @@ final class QuotaProtocol {
             peers.markDegraded(nowNanos);
             return false;
         }
-        long confirmationNanos = loan != null ? loan.getBorrower().getCycleNanos() : getElectionNanos();
+        long confirmationNanos = loan != null ? loan.borrower.getCycleNanos() : getElectionNanos();
         boolean covered = pending.addDebt() <= 1 + share.getPolicy().getQuotaRate() * confirmationNanos / 1e9;
         servePending(nowNanos);
         return covered;
@@ -123,13 +121,13 @@ final class QuotaProtocol {
     private boolean isAggregatorLost(long nowNanos) {
         return loan != null
                 && !loan.isEmpty()
-                && (loan.getBorrower().isReplyOverdue(THRESHOLDS.waitTimeoutNanos(), nowNanos)
-                        || !loan.getAggregator().isInContact(nowNanos));
+                && (loan.borrower.isReplyOverdue(THRESHOLDS.waitTimeoutNanos(), nowNanos)
+                        || !loan.aggregator.isInContact(nowNanos));
     }
 
     /** Grants the waiters that the own bucket covers, and seeks tokens for the rest in the way of the present role. */
     private void servePending(long nowNanos) {
-        pending.grantWaiters(() -> share.getBucket().takeTokens(1, nowNanos) == 1);
+        pending.grantWaiters(() -> share.bucket.takeTokens(1, nowNanos) == 1);
         if (pending.needsTokens() && role == QuotaRole.LOCAL) {
             startCandidacy(nowNanos);
         } else if (pending.needsTokens() && aggregate != null && role == QuotaRole.AGGREGATOR) {
@@ -146,45 +144,38 @@ final class QuotaProtocol {
     private void scheduleTimer(long nowNanos) {
         long dueNanos = pending.getNextExpiryNanos();
         if (loan != null) {
-            dueNanos = Math.min(dueNanos, loan.getBorrower().getRequestDueNanos(pending.needsTokens()));
+            dueNanos = Math.min(dueNanos, loan.borrower.getRequestDueNanos(pending.needsTokens()));
             if (loan.isEmpty() && pending.needsTokens()) {
                 dueNanos = Math.min(dueNanos, nowNanos + THRESHOLDS.electionNanos());
             }
         }
-        if (dueNanos != Long.MAX_VALUE && (timer == null || Math.max(dueNanos, nowNanos) < timerNanos)) {
-            if (timer != null) {
-                timer.cancel();
-            }
-            timerNanos = Math.max(dueNanos, nowNanos);
-            timer = peers.schedule(timerNanos - nowNanos, this::onTimer);
+        if (dueNanos != Long.MAX_VALUE) {
+            timer.scheduleBy(Math.max(dueNanos, nowNanos));
         }
     }
 
     private void onTimer(long nowNanos) {
-        timer = null;
         if (closed) {
             return;
         }
         // An aggregator that holds nothing of this share can be replaced while the waiters still have time.
-        if (loan != null
-                && loan.isEmpty()
-                && loan.getBorrower().isReplyOverdue(2 * THRESHOLDS.electionNanos(), nowNanos)) {
+        if (loan != null && loan.isEmpty() && loan.borrower.isReplyOverdue(2 * THRESHOLDS.electionNanos(), nowNanos)) {
             endLoan(nowNanos);
         }
-        pending.grantWaiters(() -> share.getBucket().takeTokens(1, nowNanos) == 1);
+        pending.grantWaiters(() -> share.bucket.takeTokens(1, nowNanos) == 1);
         pending.denyWaiters(nowNanos);
-        if (loan != null && nowNanos >= loan.getBorrower().getRequestDueNanos(pending.needsTokens())) {
-            loan.getBorrower().sendRequest(pending.markRequested(), pending.takeDebt(), nowNanos);
+        if (loan != null && nowNanos >= loan.borrower.getRequestDueNanos(pending.needsTokens())) {
+            loan.borrower.sendRequest(pending.markRequested(), pending.takeDebt(), nowNanos);
         }
         servePending(nowNanos);
     }
 
     private long getElectionNanos() {
-        return THRESHOLDS.electionNanos() + 2 * peers.getStanding().maxRoundTripNanos();
+        return THRESHOLDS.electionNanos() + 2 * peers.maxRoundTripNanos;
     }
 
     private void startCandidacy(long nowNanos) {
-        if (peers.getSessions().isEmpty()) {
+        if (peers.sessions.isEmpty()) {
             return;
         }
         setRole(QuotaRole.CANDIDATE);
@@ -211,7 +202,7 @@ final class QuotaProtocol {
     }
 
     private boolean startAggregate(long nowNanos) {
-        if (aggregate != null || loan != null || closed || !peers.getStanding().canAggregate()) {
+        if (aggregate != null || loan != null || closed || !peers.canAggregate) {
             return false;
         }
         aggregate = new ShareAggregate(peers, share, this::servePending, nowNanos);
@@ -230,7 +221,7 @@ final class QuotaProtocol {
             aggregate.startClosing(nowNanos);
         }
         if (share.getEscrowCount() == 0) {
-            aggregate.getLoans().returnShares(nowNanos);
+            aggregate.loans.returnShares(nowNanos);
             aggregate = null;
             setRole(QuotaRole.LOCAL);
             CompetingRequest competitor = competingRequest;
@@ -248,7 +239,7 @@ final class QuotaProtocol {
             loan.adjustLoan(nowNanos);
         } else if (aggregate != null) {
             aggregate.expireEscrow(nowNanos);
-            if (role == QuotaRole.CLOSING || !peers.getStanding().canAggregate() || aggregate.isIdle(nowNanos)) {
+            if (role == QuotaRole.CLOSING || !peers.canAggregate || aggregate.isIdle(nowNanos)) {
                 closeAggregate(nowNanos);
             } else {
                 aggregate.adjustLoans(nowNanos);
@@ -274,11 +265,11 @@ final class QuotaProtocol {
             competingRequest = new CompetingRequest(peer, request);
             closeAggregate(nowNanos);
         } else if (aggregate != null) {
-            aggregate.getLoans().discardAnswers();
-        } else if (loan != null && !loan.getAggregator().equals(peer) && !loan.isEmpty()) {
+            aggregate.loans.discardAnswers();
+        } else if (loan != null && !loan.aggregator.equals(peer) && !loan.isEmpty()) {
             // If the loan's aggregate has closed and its acknowledgement was lost, this gets another acknowledgement.
             loan.repeatOffer();
-        } else if (peers.getStanding().canLend()) {
+        } else if (peers.canLend) {
             if (loan == null || !loan.belongsTo(peer, request.getAggregateId())) {
                 loan = new ShareLoan(peers, share, peer, request, nowNanos);
                 setRole(QuotaRole.LENDER);
@@ -289,7 +280,7 @@ final class QuotaProtocol {
     }
 
     private void onShareOffer(PeerSession peer, ShareTransfer offer, long nowNanos) {
-        if (aggregate != null && aggregate.getLoans().getRequest().getAggregateId() == offer.getAggregateId()) {
+        if (aggregate != null && aggregate.loans.getRequest().getAggregateId() == offer.getAggregateId()) {
             aggregate.onOffer(peer, offer, nowNanos);
         } else {
             ShareAck.Builder ack = ShareAck.newBuilder().setAggregateId(offer.getAggregateId());
@@ -325,11 +316,10 @@ final class QuotaProtocol {
     private void onTokenReply(PeerSession peer, TokenReply reply, long nowNanos) {
         if (reply.getNotAggregating()) {
             reclaimShare(peer, nowNanos);
-        } else if (loan != null && loan.getBorrower().acceptReply(reply, nowNanos)) {
-            TokenBorrower borrower = loan.getBorrower();
+        } else if (loan != null && loan.borrower.acceptReply(reply, nowNanos)) {
+            TokenBorrower borrower = loan.borrower;
             pending.confirmDebt();
-            pending.grantWaiters(
-                    () -> borrower.takeToken(nowNanos) || share.getBucket().takeTokens(1, nowNanos) == 1);
+            pending.grantWaiters(() -> borrower.takeToken(nowNanos) || share.bucket.takeTokens(1, nowNanos) == 1);
             if (borrower.isQuotaExhausted(nowNanos)) {
                 pending.denyWaiters(Long.MAX_VALUE);
             } else if (!reply.getClosing()) {
@@ -341,7 +331,7 @@ final class QuotaProtocol {
 
     /** {@code peer} no longer uses any share of this gateway. */
     void reclaimShare(PeerSession peer, long nowNanos) {
-        if (loan != null && loan.getAggregator().equals(peer)) {
+        if (loan != null && loan.aggregator.equals(peer)) {
             endLoan(nowNanos);
         }
     }
@@ -354,14 +344,14 @@ final class QuotaProtocol {
 
     void dropLoan(PeerSession lender, long nowNanos) {
         if (aggregate != null) {
-            aggregate.getLoans().removeLender(lender, nowNanos);
+            aggregate.loans.removeLender(lender, nowNanos);
         }
     }
 
     /** The own share, or the value of a peer's loans, has changed. */
     void updateShare(long nowNanos) {
         if (aggregate != null) {
-            aggregate.getLoans().updateShare(nowNanos);
+            aggregate.loans.updateShare(nowNanos);
         } else {
             share.updateLimits(nowNanos);
         }

@@ -30,10 +30,10 @@ final class ShareAggregate {
         TokenRequest deferredRequest;
     }
 
+    final BorrowedShares loans;
     private final PeerGroup peers;
     private final ModelShare share;
     private final TokenBucket bucket;
-    private final BorrowedShares loans;
     private final LongConsumer localWaiters;
     private final Map<PeerSession, Account> accounts = new LinkedHashMap<>();
 
@@ -52,15 +52,11 @@ final class ShareAggregate {
         this.peers = peers;
         this.share = share;
         this.localWaiters = localWaiters;
-        bucket = share.getBucket();
+        bucket = share.bucket;
         loans = new BorrowedShares(peers, share);
         lastNeededNanos = nowNanos;
         demand.setPolicy(share.getPolicy());
-        demand.recordRequests((int) share.getLocalDemand().getLevel(nowNanos), nowNanos);
-    }
-
-    BorrowedShares getLoans() {
-        return loans;
+        demand.recordRequests((int) share.localDemand.getLevel(nowNanos), nowNanos);
     }
 
     /** Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. */
@@ -102,7 +98,7 @@ final class ShareAggregate {
         collecting = true;
         roundStartNanos = nowNanos;
         long round = loans.getRequest().getRound();
-        peers.schedule(THRESHOLDS.waitTimeoutNanos() / 2 + peers.getStanding().maxRoundTripNanos(), timeNanos -> {
+        peers.schedule(THRESHOLDS.waitTimeoutNanos() / 2 + peers.maxRoundTripNanos, timeNanos -> {
             if (!closing && round == loans.getRequest().getRound()) {
                 collecting = false;
                 answerDeferredRequests(timeNanos);

@@ -14,11 +14,11 @@ final class ShareLoan {
     /** Smaller changes are not worth their messages. */
     static final int STEP_UNITS = WHOLE_UNITS / 16;
 
+    final PeerSession aggregator;
+    final TokenBorrower borrower;
     private final PeerGroup peers;
     private final ModelShare share;
     private final TokenBucket bucket;
-    private final PeerSession aggregator;
-    private final TokenBorrower borrower;
     private ShareRequest request;
 
     /** The most that the aggregator may be using. */
@@ -33,17 +33,9 @@ final class ShareLoan {
         this.share = share;
         this.aggregator = aggregator;
         this.request = request;
-        bucket = share.getBucket();
+        bucket = share.bucket;
         borrower = new TokenBorrower(peers, share, aggregator);
         setLentUnits(0, nowNanos);
-    }
-
-    PeerSession getAggregator() {
-        return aggregator;
-    }
-
-    TokenBorrower getBorrower() {
-        return borrower;
     }
 
     boolean belongsTo(PeerSession peer, long aggregateId) {
@@ -129,7 +121,7 @@ final class ShareLoan {
 
     /** Under high pressure, only a large and steady demand is sure to spend what is kept for it. */
     private double computeKeptCapacity(long nowNanos) {
-        DemandMeter demand = share.getLocalDemand();
+        DemandMeter demand = share.localDemand;
         if (request.getPressureValue() < QuotaPressure.QUOTA_PRESSURE_HIGH_VALUE) {
             return demand.getCapacityWithHeadroom(nowNanos);
         }

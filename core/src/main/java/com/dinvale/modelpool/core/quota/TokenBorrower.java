@@ -61,7 +61,7 @@ final class TokenBorrower {
     }
 
     private long getIntervalNanos() {
-        return THRESHOLDS.requestIntervalPerPeerNanos() * peers.getSessions().size();
+        return THRESHOLDS.requestIntervalPerPeerNanos() * peers.sessions.size();
     }
 
     /** Returns the time from one request to the next, if the aggregator answers. */

@@ -8,9 +8,7 @@ public interface TokenCallback {
      * Admits a critical request although no token is known to cover it, because this gateway cannot reach the others'
      * shares. The request may use only the model's own exclusive slots.
      */
-    default void onQuotaOverdrawn() {
-        onTokenGranted();
-    }
+    void onQuotaOverdrawn();
 
     /** {@code retryAfterNanos} estimates when a token will be available, without jitter. */
     void onTokenDenied(long retryAfterNanos);

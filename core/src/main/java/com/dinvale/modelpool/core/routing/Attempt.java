@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
 import com.dinvale.modelpool.core.routing.health.Pace;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The attempt is overdue when an answer does not come, or when it has lost more time than it has computed. A request that
  * is slow by itself keeps receiving CPU time, so it stays on one slot. journal/hedging.md has the measurements.
  */
-final class Attempt<P> implements WorkerSession.AttemptListener<P> {
+final class Attempt<P> {
     final Replica replica;
     private final Call<P> call;
     private final ModelRoute<P> route;
@@ -95,8 +96,21 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         }
     }
 
-    @Override
-    public void onStarted(long waitNanos, long nowNanos) {
+    /** A refusal or a completion is the last message. {@code outputs} is valid only during this call. */
+    void onMessage(WorkerMessage message, P outputs, long nowNanos) {
+        switch (message.getBodyCase()) {
+            case STARTED -> onStarted(message.getStarted().getWaitNanos(), nowNanos);
+            case REFUSED -> onRefused(message.getRefused(), nowNanos);
+            case COMPLETED -> onCompleted(message.getCompleted(), outputs, nowNanos);
+            default ->
+                onProgress(
+                        message.getProbeReply().hasProgress()
+                                ? message.getProbeReply().getProgress()
+                                : null);
+        }
+    }
+
+    private void onStarted(long waitNanos, long nowNanos) {
         model.gateway.roundTrip.addSample(nowNanos - sentNanos);
         overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
@@ -122,8 +136,8 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onSilence);
     }
 
-    @Override
-    public void onProgress(@Nullable Progress progress) {
+    /** {@code progress} is null if the worker does not hold the attempt. */
+    private void onProgress(@Nullable Progress progress) {
         if (!isPending()) {
             return;
         }
@@ -176,8 +190,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         }
     }
 
-    @Override
-    public void onRefused(Refused refused, long nowNanos) {
+    private void onRefused(Refused refused, long nowNanos) {
         boolean busy = refused.getCause() == Refused.Cause.BUSY;
         if (busy) {
             model.gateway.roundTrip.addSample(nowNanos - sentNanos);
@@ -199,8 +212,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         call.onAttemptRefused(this, refused.getCause());
     }
 
-    @Override
-    public void onCompleted(Completed completed, P outputs, long nowNanos) {
+    private void onCompleted(Completed completed, P outputs, long nowNanos) {
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
@@ -226,8 +238,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
         route.dispatchWaitingCalls();
     }
 
-    @Override
-    public void onWorkerLost(long nowNanos) {
+    void onWorkerLost(long nowNanos) {
         endAttempt(SlotReport.NONE, nowNanos);
         call.onAttemptFailed(this, Reason.WORKER_LOST, "lost its link to " + replica.workerId);
     }
@@ -249,7 +260,7 @@ final class Attempt<P> implements WorkerSession.AttemptListener<P> {
     private void setTimeout(long timeoutNanos, Runnable task) {
         cancelTimeout();
         if (route.hedging && isPending()) {
-            timer = model.gateway.replyTimeouts.schedule(timeoutNanos, task);
+            timer = model.gateway.timeouts.schedule(timeoutNanos, task);
         }
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
@@ -16,15 +17,16 @@ final class DemandReporter {
     private final Scheduler scheduler;
     private final Consumer<DemandReport> leader;
     private final Scheduler.Timer timer;
+    private final CoalescingTimer earlyTimer;
     private final List<Ejection> ejections = new ArrayList<>();
     private List<ModelStatistics> activeModels = new ArrayList<>();
     private long reportedNanos;
-    private boolean earlyReportScheduled;
 
     DemandReporter(Scheduler scheduler, Consumer<DemandReport> leader) {
         this.scheduler = scheduler;
         this.leader = leader;
         reportedNanos = scheduler.getNanos();
+        earlyTimer = new CoalescingTimer(scheduler, this::sendReport);
         timer = scheduler.scheduleRepeating(THRESHOLDS.reportIntervalNanos(), this::sendReport);
     }
 
@@ -40,13 +42,7 @@ final class DemandReporter {
     }
 
     void scheduleEarlyReport() {
-        if (!earlyReportScheduled) {
-            earlyReportScheduled = true;
-            scheduler.schedule(Math.max(0, reportedNanos + THRESHOLDS.pollNanos() - scheduler.getNanos()), () -> {
-                earlyReportScheduled = false;
-                sendReport();
-            });
-        }
+        earlyTimer.scheduleBy(reportedNanos + THRESHOLDS.pollNanos());
     }
 
     void close() {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
@@ -49,8 +50,8 @@ final class ModelRoute<P> {
     private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
     private final Set<Call<P>> overrunningCalls = new HashSet<>();
     private final DemandReporter demand;
+    private final CoalescingTimer pollTimer;
     private long earlyReportNanos;
-    private boolean pollScheduled;
     private boolean lacksCapacity;
 
     /** What all routes of one router share. {@code loads} and {@code occupancy} are the totals of all models. */
@@ -67,6 +68,7 @@ final class ModelRoute<P> {
         host = shared.host;
         demand = shared.demand;
         earlyReportNanos = scheduler.getNanos() - SECOND;
+        pollTimer = new CoalescingTimer(scheduler, this::dispatchWaitingCalls);
         hedging = shared.hedging;
         model = new ModelContext(shared.context, policy, waitingCalls::size);
         statistics = new ModelStatistics(model, shared.demand::markActive);
@@ -219,12 +221,8 @@ final class ModelRoute<P> {
                 break;
             }
         }
-        if (!waitingCalls.isEmpty() && !pollScheduled) {
-            pollScheduled = true;
-            model.gateway.scheduler.schedule(THRESHOLDS.pollNanos(), () -> {
-                pollScheduled = false;
-                dispatchWaitingCalls();
-            });
+        if (!waitingCalls.isEmpty()) {
+            pollTimer.scheduleBy(nowNanos + THRESHOLDS.pollNanos());
         }
     }
 

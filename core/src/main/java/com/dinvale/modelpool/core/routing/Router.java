@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
 import com.dinvale.modelpool.core.routing.admission.Refusals;
@@ -101,30 +100,23 @@ public final class Router<P> {
 
     /** After this returns, no result comes from a digest that {@code policy} does not approve. */
     public void applyPolicy(PolicySnapshot policy) {
-        Set<String> changedModels = findChangedApprovals(context.getPolicy(), policy);
+        PolicySnapshot previous = context.getPolicy();
         boolean gatewaysChanged = context.setPolicy(policy);
-
         List<ModelRoute<P>> previousRoutes = List.copyOf(routes.values());
+        Set<String> changedModels = new HashSet<>(routes.keySet());
         routes.keySet().removeIf(name -> policy.findModel(name) == null);
         for (ModelPolicy model : policy.getPolicy().getModelsList()) {
             routes.computeIfAbsent(model.getName(), _ -> new ModelRoute<>(shared, model))
                     .setPolicy(model, gatewaysChanged);
+            ModelPolicy known = previous.findModel(model.getName());
+            if (known != null && known.getApprovedList().equals(model.getApprovedList())) {
+                changedModels.remove(model.getName());
+            } else {
+                changedModels.add(model.getName());
+            }
         }
         previousRoutes.forEach(ModelRoute::failUnservableCalls);
         workers.forEach(worker -> worker.onPolicy(changedModels));
-    }
-
-    /** Returns the models whose approved digests differ between {@code previous} and {@code next}. */
-    private static Set<String> findChangedApprovals(PolicySnapshot previous, PolicySnapshot next) {
-        PolicyUpdate difference = next.createUpdate(previous);
-        Set<String> names = new HashSet<>(difference.getRemovedModelsList());
-        for (ModelPolicy model : difference.getPolicy().getModelsList()) {
-            ModelPolicy known = previous.findModel(model.getName());
-            if (known == null || !known.getApprovedList().equals(model.getApprovedList())) {
-                names.add(model.getName());
-            }
-        }
-        return names;
     }
 
     /** Stops requests from waiting for the models in {@code blocked}, and lets them wait for all others. */

@@ -4,12 +4,9 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Cancel;
-import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Probe;
-import com.dinvale.modelpool.api.proto.Progress;
-import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
@@ -17,32 +14,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** The dispatch protocol on one open link: its unanswered attempts, the worker's clock, and the link's liveness. */
 final class WorkerSession<P> {
     /** The clock offset may fall by 1% of the elapsed time, which covers any drift. */
     private static final int DRIFT_DIVISOR = 100;
 
-    /** Gets the replies to one attempt. A refusal, a completion or the loss of the worker is the last call. */
-    interface AttemptListener<P> {
-        void onStarted(long waitNanos, long nowNanos);
-
-        /** {@code progress} is null if the worker does not hold the attempt. */
-        void onProgress(@Nullable Progress progress);
-
-        void onRefused(Refused refused, long nowNanos);
-
-        void onCompleted(Completed completed, P outputs, long nowNanos);
-
-        void onWorkerLost(long nowNanos);
-    }
-
     private final RoutingContext context;
     private final WorkerChannel<P> channel;
     private final IntSupplier workerCount;
     private final Runnable onDead;
-    private final Map<Long, AttemptListener<P>> attempts = new LinkedHashMap<>();
+    private final Map<Long, Attempt<P>> attempts = new LinkedHashMap<>();
     private long nextId = 1;
     private long heardNanos;
 
@@ -71,7 +53,7 @@ final class WorkerSession<P> {
         clockOffsetNanos = !heard || offsetNanos - decayedNanos > 0 ? offsetNanos : decayedNanos;
         heardNanos = nowNanos;
         heard = true;
-        AttemptListener<P> attempt = switch (message.getBodyCase()) {
+        Attempt<P> attempt = switch (message.getBodyCase()) {
             case STARTED -> attempts.get(message.getStarted().getAttemptId());
             case PROBE_REPLY -> attempts.get(message.getProbeReply().getProbeId());
             case REFUSED -> attempts.remove(message.getRefused().getAttemptId());
@@ -79,16 +61,7 @@ final class WorkerSession<P> {
             default -> null;
         };
         if (attempt != null) {
-            switch (message.getBodyCase()) {
-                case STARTED -> attempt.onStarted(message.getStarted().getWaitNanos(), nowNanos);
-                case PROBE_REPLY ->
-                    attempt.onProgress(
-                            message.getProbeReply().hasProgress()
-                                    ? message.getProbeReply().getProgress()
-                                    : null);
-                case REFUSED -> attempt.onRefused(message.getRefused(), nowNanos);
-                default -> attempt.onCompleted(message.getCompleted(), payload, nowNanos);
-            }
+            attempt.onMessage(message, payload, nowNanos);
         }
     }
 
@@ -96,7 +69,7 @@ final class WorkerSession<P> {
     void close() {
         closed = true;
         livenessTimer.cancel();
-        List<AttemptListener<P>> lost = List.copyOf(attempts.values());
+        List<Attempt<P>> lost = List.copyOf(attempts.values());
         attempts.clear();
         lost.forEach(attempt -> attempt.onWorkerLost(context.scheduler.getNanos()));
     }
@@ -107,10 +80,9 @@ final class WorkerSession<P> {
     }
 
     /** Returns the attempt's id. Both times are on this gateway's clock. */
-    long sendDispatch(
-            Dispatch.Builder dispatch, P inputs, long lastStartNanos, long stopNanos, AttemptListener<P> listener) {
+    long sendDispatch(Dispatch.Builder dispatch, P inputs, long lastStartNanos, long stopNanos, Attempt<P> attempt) {
         long id = createId();
-        attempts.put(id, listener);
+        attempts.put(id, attempt);
         dispatch.setAttemptId(id)
                 .setDeadlineNanos(lastStartNanos + clockOffsetNanos)
                 .setStopNanos(stopNanos + clockOffsetNanos);
@@ -166,7 +138,7 @@ final class WorkerSession<P> {
         long sinceNanos = context.scheduler.getNanos();
         sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createId())));
         livenessTimer.cancel();
-        livenessTimer = context.linkTimeouts.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
+        livenessTimer = context.timeouts.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
             awaitingLiveness = false;
             if (isSilentSince(sinceNanos - 1)) {
                 onDead.run();

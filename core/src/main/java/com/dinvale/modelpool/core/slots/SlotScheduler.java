@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DispatchMode;

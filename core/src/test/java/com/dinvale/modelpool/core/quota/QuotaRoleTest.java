@@ -67,7 +67,12 @@ class QuotaRoleTest {
 
     private void requestTokens(int gatewayIndex, int tokenCount) {
         for (int index = 0; index < tokenCount; index++) {
-            gateways.get(gatewayIndex).acquireToken(MODEL, new TokenCallback() {
+            gateways.get(gatewayIndex).acquireToken(MODEL, false, new TokenCallback() {
+                @Override
+                public void onQuotaOverdrawn() {
+                    throw new AssertionError("only a critical model may overdraw its quota");
+                }
+
                 @Override
                 public void onTokenGranted() {
                     grantedCount++;

@@ -36,7 +36,7 @@ final class WarmUpQuota {
     }
 
     void acquireToken(String modelName, TokenCallback callback) {
-        managers.get(requestCount++ % managers.size()).acquireToken(modelName, callback);
+        managers.get(requestCount++ % managers.size()).acquireToken(modelName, false, callback);
     }
 
     private void deliverBatch(int senderIndex) {

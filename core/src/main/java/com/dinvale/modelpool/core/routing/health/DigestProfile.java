@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing.health;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.core.routing.state.DurationEstimator;
@@ -31,7 +30,7 @@ public final class DigestProfile {
 
     /** Returns the service time beyond which an execution is late. */
     public long getLateNanos() {
-        return (long) (THRESHOLDS.lateFactor() * (double) serviceTime.getMeanNanos()) + MILLISECOND;
+        return (long) (THRESHOLDS.lateFactor() * (double) serviceTime.getMeanNanos()) + THRESHOLDS.timerSlackNanos();
     }
 
     /** Returns the pace of an execution that has received {@code cpuNanos} in {@code elapsedNanos}. */

@@ -121,7 +121,7 @@ public final class ReplicaHealth {
         if (probeTimer == null && !closed) {
             long sentNanos = model.gateway.scheduler.getNanos();
             listener.sendProbe();
-            probeTimer = model.gateway.replyTimeouts.schedule(
+            probeTimer = model.gateway.timeouts.schedule(
                     THRESHOLDS.minProbeTimeoutNanos() + model.getReplyTimeoutNanos(),
                     () -> listener.onProbeOverdue(sentNanos));
         }

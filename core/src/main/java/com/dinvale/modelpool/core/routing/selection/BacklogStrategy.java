@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * prefers those that reported an idle slot, then those with room in a shallow queue, and samples the others. Each
  * gateway thus refills the slots that it has just vacated, and the gateways divide the pool without communicating.
  */
-final class BacklogStrategy implements DispatchStrategy {
-    private final ModelContext model;
+sealed class BacklogStrategy implements DispatchStrategy permits SubsetStrategy {
+    final ModelContext model;
     private final IndexedSet<Replica> replicas = new IndexedSet<>();
     private final IndexedSet<Replica> reservedReplicas = new IndexedSet<>();
     private final Map<Replica, ForeignBacklog> backlogs = new HashMap<>();

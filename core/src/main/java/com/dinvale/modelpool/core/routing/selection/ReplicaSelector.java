@@ -40,8 +40,7 @@ public final class ReplicaSelector {
         if (model.isCritical()) {
             return new HomeSubsetStrategy(model);
         }
-        BacklogStrategy backlog = new BacklogStrategy(model);
-        return model.gateway.getSurplusGatewayShare() > 0 ? new SubsetStrategy(model, backlog) : backlog;
+        return model.gateway.getSurplusGatewayShare() > 0 ? new SubsetStrategy(model) : new BacklogStrategy(model);
     }
 
     private DispatchStrategy getStrategy(String digest) {

@@ -12,21 +12,19 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a {@link BacklogStrategy} only a subset of a model's replicas. A gateway learns a worker's backlog from its own
+ * A {@link BacklogStrategy} on only a subset of a model's replicas. A gateway learns a worker's backlog from its own
  * replies, so with many gateways on every worker, all of them would route on stale reports (journal/gateway-subsets.md).
  *
  * <p>A hash ranks the gateways for each worker. A gateway uses the workers for which its rank is below its width, which
  * follows its demand. Every subset is a random sample of the pool, so busy gateways overlap only by chance.
  */
-final class SubsetStrategy implements DispatchStrategy {
+final class SubsetStrategy extends BacklogStrategy {
     /** Slots in the subset for each request that this gateway has in flight or waiting. */
     private static final int SLOTS_PER_REQUEST = 2;
 
     /** A subset grows at once, and shrinks one or two of these after the demand. */
     private static final long DEMAND_WINDOW_NANOS = 2 * SECOND;
 
-    private final ModelContext model;
-    private final BacklogStrategy delegate;
     private final int gatewayCount;
     private final int gatewayIndex;
     private final Map<Replica, Integer> ranksByReplica = new HashMap<>();
@@ -40,9 +38,8 @@ final class SubsetStrategy implements DispatchStrategy {
     private int previousPeakDemand;
     private long windowStartNanos;
 
-    SubsetStrategy(ModelContext model, BacklogStrategy delegate) {
-        this.model = model;
-        this.delegate = delegate;
+    SubsetStrategy(ModelContext model) {
+        super(model);
         gatewayCount = model.gateway.getGatewayCount();
         gatewayIndex = model.gateway.getGatewayIndex();
         windowStartNanos = model.gateway.scheduler.getNanos();
@@ -57,7 +54,7 @@ final class SubsetStrategy implements DispatchStrategy {
         group.replicasByRank.computeIfAbsent(rank, _ -> new LinkedHashSet<>()).add(replica);
         group.replicaCount++;
         if (rank < group.width) {
-            delegate.addReplica(replica);
+            super.addReplica(replica);
         }
     }
 
@@ -68,7 +65,7 @@ final class SubsetStrategy implements DispatchStrategy {
             slotCount -= replica.getSlotCount();
             getGroup(replica).getReplicas(rank).remove(replica);
             getGroup(replica).replicaCount--;
-            delegate.removeReplica(replica);
+            super.removeReplica(replica);
         }
     }
 
@@ -99,25 +96,10 @@ final class SubsetStrategy implements DispatchStrategy {
                 SLOTS_PER_REQUEST * Math.max(peakDemand, previousPeakDemand) * gatewayCount, Math.max(1, slotCount));
         reservedGroup.adjustWidth(demandWidth);
         unreservedGroup.adjustWidth(demandWidth);
-        return delegate.selectTarget(criteria, nowNanos);
+        return super.selectTarget(criteria, nowNanos);
     }
 
-    @Override
-    public Target evaluateReplica(Replica replica, ReplicaCriteria criteria, long nowNanos) {
-        return delegate.evaluateReplica(replica, criteria, nowNanos);
-    }
-
-    @Override
-    public void onAttemptSent(Target target, long nowNanos) {
-        delegate.onAttemptSent(target, nowNanos);
-    }
-
-    @Override
-    public void onAttemptEnded(Target target, SlotReport report, long nowNanos) {
-        delegate.onAttemptEnded(target, report, nowNanos);
-    }
-
-    /** Replicas of which the delegate has those whose rank is below {@code width}. */
+    /** Replicas of which the subset has those whose rank is below {@code width}. */
     private final class Group {
         final Map<Integer, Set<Replica>> replicasByRank = new HashMap<>();
         int replicaCount;
@@ -132,10 +114,10 @@ final class SubsetStrategy implements DispatchStrategy {
             int nextWidth =
                     Math.clamp(Math.max(demandWidth, sampleWidth), THRESHOLDS.gatewaysPerWorker(), gatewayCount);
             while (width < nextWidth) {
-                getReplicas(width++).forEach(delegate::addReplica);
+                getReplicas(width++).forEach(SubsetStrategy.super::addReplica);
             }
             while (width > nextWidth) {
-                getReplicas(--width).forEach(delegate::removeReplica);
+                getReplicas(--width).forEach(SubsetStrategy.super::removeReplica);
             }
         }
     }

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing.state;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -83,7 +82,9 @@ public final class ModelContext {
         long timeoutNanos = gateway.getReplyTimeoutNanos();
         long limitNanos =
                 gateway.roundTrip.getMeanNanos() + policy.getDeadlineNanos() / THRESHOLDS.criticalReplyDivisor();
-        return isCritical() ? Math.min(timeoutNanos, limitNanos + MILLISECOND) : timeoutNanos + getDetectionNanos();
+        return isCritical()
+                ? Math.min(timeoutNanos, limitNanos + THRESHOLDS.timerSlackNanos())
+                : timeoutNanos + getDetectionNanos();
     }
 
     /** Returns how much time an attempt may lose to its replica before it is hedged. */

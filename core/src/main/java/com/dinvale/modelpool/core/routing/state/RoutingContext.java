@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing.state;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.PauseAwareScheduler;
@@ -21,10 +20,7 @@ public final class RoutingContext {
     public final DurationEstimator roundTrip = new DurationEstimator();
 
     /** For the timeouts of replies, which may be unread in a socket after this gateway has been paused. */
-    public final Scheduler replyTimeouts;
-
-    /** The same for the silence of links. Some link is always being probed, so this one has a long period. */
-    public final Scheduler linkTimeouts;
+    public final Scheduler timeouts;
 
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private List<String> gatewayIds = List.of();
@@ -33,8 +29,7 @@ public final class RoutingContext {
         this.scheduler = scheduler;
         this.random = random;
         this.gatewayId = gatewayId;
-        replyTimeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.clockPeriodNanos());
-        linkTimeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.reportIntervalNanos());
+        timeouts = new PauseAwareScheduler(scheduler, THRESHOLDS.timerSlackNanos());
     }
 
     public PolicySnapshot getPolicy() {
@@ -67,6 +62,6 @@ public final class RoutingContext {
 
     /** Returns how long a reply that needs no computation may take before it is overdue. */
     public long getReplyTimeoutNanos() {
-        return roundTrip.getUpperBoundNanos() + MILLISECOND;
+        return roundTrip.getUpperBoundNanos() + THRESHOLDS.timerSlackNanos();
     }
 }

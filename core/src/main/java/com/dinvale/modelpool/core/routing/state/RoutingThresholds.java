@@ -3,7 +3,7 @@ package com.dinvale.modelpool.core.routing.state;
 /**
  * The tuned values of routing. journal/routing-heuristics.md has the gain and the test of each rule that uses one.
  *
- * @param clockPeriodNanos the period of the pause-aware clock; the shortest timeout spans about two
+ * @param timerSlackNanos how late a timer may fire without a pause; every timeout allows for it
  * @param transferNanosPerByte the time allowed for sending inputs, so that a large request does not look lost
  * @param lateFactor an execution is late beyond this multiple of the mean service time
  * @param criticalReplyDivisor a critical model's reply timeout is at most its deadline over this, to leave time for a hedge
@@ -40,7 +40,7 @@ package com.dinvale.modelpool.core.routing.state;
  * @param relayDelayNanos before a policy is relayed to a worker; the leader's own push arrives sooner
  */
 public record RoutingThresholds(
-        long clockPeriodNanos,
+        long timerSlackNanos,
         long transferNanosPerByte,
         double lateFactor,
         int criticalReplyDivisor,
@@ -79,7 +79,7 @@ public record RoutingThresholds(
     public static final long SECOND = 1_000_000_000;
 
     public static final RoutingThresholds THRESHOLDS = new RoutingThresholds(
-            /* clockPeriodNanos= */ MILLISECOND,
+            /* timerSlackNanos= */ MILLISECOND,
             /* transferNanosPerByte= */ 20,
             /* lateFactor= */ 1.25,
             /* criticalReplyDivisor= */ 8,

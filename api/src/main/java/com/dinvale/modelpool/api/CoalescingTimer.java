@@ -1,21 +1,20 @@
-package com.dinvale.modelpool.core.slots;
+package com.dinvale.modelpool.api;
 
-import com.dinvale.modelpool.api.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** One timer for many due times. It runs its task at the earliest of them, and then forgets the others. */
-final class CoalescingTimer {
+public final class CoalescingTimer {
     private final Scheduler scheduler;
     private final Runnable task;
     private Scheduler.@Nullable Timer timer;
     private long dueNanos;
 
-    CoalescingTimer(Scheduler scheduler, Runnable task) {
+    public CoalescingTimer(Scheduler scheduler, Runnable task) {
         this.scheduler = scheduler;
         this.task = task;
     }
 
-    void scheduleBy(long latestNanos) {
+    public void scheduleBy(long latestNanos) {
         if (timer == null || latestNanos - dueNanos < 0) {
             cancel();
             dueNanos = latestNanos;
@@ -23,7 +22,7 @@ final class CoalescingTimer {
         }
     }
 
-    void cancel() {
+    public void cancel() {
         if (timer != null) {
             timer.cancel();
             timer = null;
