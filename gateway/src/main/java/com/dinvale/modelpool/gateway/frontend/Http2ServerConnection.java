@@ -38,6 +38,8 @@ import org.slf4j.LoggerFactory;
 final class Http2ServerConnection extends Http2ConnectionHandler implements ClientConnection.Protocol {
     static final int MAX_STREAMS_PER_CONNECTION = 4096;
     private static final int MAX_HEADER_BYTES = 8192;
+    private static final int MAX_FRAME_BYTES =
+            Http2CodecUtil.FRAME_HEADER_LENGTH + Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
     /** Flow control holds back only DATA frames, so a client that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 128 << 10;
 
@@ -96,6 +98,24 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
 
     UploadWindows.Upload createUpload(Http2Stream stream) {
         return windows.new Upload(stream.id());
+    }
+
+    /**
+     * The inherited method would append a whole read to an incomplete frame. This one appends only enough to complete
+     * it, and has the rest decoded where it is.
+     */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        ByteBuf input = (ByteBuf) message;
+        if (actualReadableBytes() > 0 && input.readableBytes() > MAX_FRAME_BYTES) {
+            super.channelRead(context, input.readRetainedSlice(MAX_FRAME_BYTES));
+            int undecodedBytes = actualReadableBytes();
+            if (undecodedBytes > 0 && undecodedBytes <= MAX_FRAME_BYTES) {
+                internalBuffer().skipBytes(undecodedBytes);
+                input.readerIndex(input.readerIndex() - undecodedBytes);
+            }
+        }
+        super.channelRead(context, input);
     }
 
     @Override

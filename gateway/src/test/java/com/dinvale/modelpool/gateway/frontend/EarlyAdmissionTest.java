@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
 import com.dinvale.modelpool.api.proto.inference.ModelInferRequest;
+import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +24,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +166,21 @@ class EarlyAdmissionTest {
         client.callMethod("ModelInfer", createRequest("echo", new byte[1]));
         assertThat(client.readResponse(startUpload(message, HEAD_BYTES)).trailers())
                 .containsEntry("modelpool-reason", "QUOTA_EXCEEDED");
+    }
+
+    @Test
+    void framesAreDecodedAcrossAnyReadBoundary() throws IOException {
+        Random random = new Random(5);
+        for (int frameBytes : new int[] {100, 9_999, 16_383, 16_384}) {
+            byte[] element = new byte[1 << 20];
+            random.nextBytes(element);
+            var request = createRequest("echo", element);
+            int streamId = client.startStream("ModelInfer");
+            client.writeData(streamId, frameMessage(0, request.build().toByteArray()), frameBytes, true);
+            assertThat(ModelInferResponse.parseFrom(client.readResponse(streamId).getMessage())
+                            .getRawOutputContents(0))
+                    .isEqualTo(request.getRawInputContents(0));
+        }
     }
 
     @Test
