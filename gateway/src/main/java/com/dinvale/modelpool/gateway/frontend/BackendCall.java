@@ -57,7 +57,7 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         if (state.routingLoop.isCurrentThread()) {
             requestAdmission(early);
         } else {
-            connection.getLoop().addRoutingTask(() -> requestAdmission(early));
+            state.routingLoop.loop.execute(() -> requestAdmission(early));
         }
     }
 
@@ -104,14 +104,14 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             releasePermit(false);
             Objects.requireNonNull(handle).submitInputs(inputs);
         } else {
-            connection.getLoop().addRoutingTask(() -> submitInputs(inputs));
+            state.routingLoop.loop.execute(() -> submitInputs(inputs));
         }
     }
 
     /** Ends the call with {@code failure}, which the front end has decided; if that is null, the caller has gone. */
     void end(@Nullable Failure failure) {
         if (!state.routingLoop.isCurrentThread()) {
-            connection.getLoop().addRoutingTask(() -> end(failure));
+            state.routingLoop.loop.execute(() -> end(failure));
             return;
         }
         releasePermit(failure == null || failure.reason().getOutcome() != Outcome.INVALID);

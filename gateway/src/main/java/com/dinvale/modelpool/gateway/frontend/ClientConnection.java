@@ -213,8 +213,6 @@ final class ClientConnection implements Executor {
         loop.connections.remove(this);
         updateAutoRead();
         channel.deregister().addListener(deregistered -> {
-            // The next loop's tasks for a call must not overtake this one's.
-            loop.flushRoutingTasks();
             // Netty deregisters in a later task, before which the channel may have read, written or closed.
             if (canMove()) {
                 loopClass = targetClass;

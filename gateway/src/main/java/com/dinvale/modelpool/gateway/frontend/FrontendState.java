@@ -78,13 +78,12 @@ final class FrontendState {
         maxConnectionAgeNanos = maxConnectionAge.toNanos();
         ioLoops = transport.getIoLoops();
         codecThreads = new CodecThreads(ioLoops.getBulkLoops().size());
-        routingLoop = new ConnectionLoop(transport.getLoop(), transport.getLoop(), keyMode, throttleCount);
+        routingLoop = new ConnectionLoop(transport.getLoop(), keyMode, throttleCount);
         loops.put(transport.getLoop(), routingLoop);
     }
 
     ConnectionLoop getLoop(NodeLoop loop) {
-        return loops.computeIfAbsent(
-                loop, unused -> new ConnectionLoop(loop, routingLoop.loop, keyMode, throttleCount));
+        return loops.computeIfAbsent(loop, unused -> new ConnectionLoop(loop, keyMode, throttleCount));
     }
 
     ConnectionLoop selectIoLoop(boolean critical) {

@@ -306,7 +306,6 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
 
     @Override
     public void checkTimeouts(long nowNanos) {
-        windows.resumeUploads();
         List<StreamCall> calls = listCalls();
         calls.forEach(call -> call.checkTimeout(nowNanos));
         long timeoutNanos = state.getIdleTimeoutNanos(true);

@@ -7,10 +7,7 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameWriter;
 import io.netty.handler.codec.http2.Http2LocalFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +26,9 @@ final class UploadWindows implements Http2LocalFlowController {
      */
     private static final int SHARED_BYTES = 2 << 20;
 
-    /** Uploads that get their next window when a critical one ends. */
-    private final Set<Upload> pausedUploads = new LinkedHashSet<>();
-
     private @Nullable Http2FrameWriter frameWriter;
     private @Nullable ChannelHandlerContext context;
     private int connectionWindowBytes = INITIAL_BYTES;
-    private int criticalCount;
     private int sharedCount;
 
     /** Keeps the connection's window so large that only the streams' windows limit the client. */
@@ -53,15 +46,6 @@ final class UploadWindows implements Http2LocalFlowController {
         codec.flush();
     }
 
-    /** Gives each paused upload one more window, so that critical uploads that overlap or stall starve no other. */
-    void resumeUploads() {
-        if (!pausedUploads.isEmpty()) {
-            List<Upload> resumed = List.copyOf(pausedUploads);
-            pausedUploads.clear();
-            resumed.forEach(Upload::refillWindow);
-        }
-    }
-
     /** The window of one stream. */
     final class Upload {
         private final int streamId;
@@ -72,7 +56,7 @@ final class UploadWindows implements Http2LocalFlowController {
 
         private boolean allowed;
         private boolean critical;
-        private boolean counted;
+        private boolean sharing;
         private boolean ended;
 
         Upload(int streamId) {
@@ -102,50 +86,23 @@ final class UploadWindows implements Http2LocalFlowController {
             if (!allowed || ended || windowBytes >= remainingBytes) {
                 return;
             }
-            if (!counted) {
-                counted = true;
-                addToCount(1);
+            if (!critical && !sharing) {
+                sharing = true;
+                sharedCount++;
             }
-            if (windowBytes > getTargetBytes() / 2) {
-                return;
-            }
-            if (critical || criticalCount == 0) {
-                refillWindow();
-            } else {
-                pausedUploads.add(this);
-            }
-        }
-
-        private int getTargetBytes() {
-            return critical ? CRITICAL_BYTES : Math.max(INITIAL_BYTES, SHARED_BYTES / Math.max(1, sharedCount));
-        }
-
-        private void refillWindow() {
-            int targetBytes = getTargetBytes();
-            if (!ended && windowBytes < targetBytes) {
+            int targetBytes = critical ? CRITICAL_BYTES : Math.max(INITIAL_BYTES, SHARED_BYTES / sharedCount);
+            if (windowBytes <= targetBytes / 2) {
                 sendWindowUpdate(streamId, targetBytes - windowBytes);
                 windowBytes = targetBytes;
-            }
-        }
-
-        private void addToCount(int count) {
-            if (critical) {
-                criticalCount += count;
-            } else {
-                sharedCount += count;
             }
         }
 
         /** The body is complete, or no longer needed. */
         void end() {
             ended = true;
-            if (counted) {
-                counted = false;
-                addToCount(-1);
-                pausedUploads.remove(this);
-                if (critical) {
-                    resumeUploads();
-                }
+            if (sharing) {
+                sharing = false;
+                sharedCount--;
             }
         }
     }

@@ -177,14 +177,15 @@ class EarlyAdmissionTest {
             var request = createRequest("echo", element);
             int streamId = client.startStream("ModelInfer");
             client.writeData(streamId, frameMessage(0, request.build().toByteArray()), frameBytes, true);
-            assertThat(ModelInferResponse.parseFrom(client.readResponse(streamId).getMessage())
+            assertThat(ModelInferResponse.parseFrom(
+                                    client.readResponse(streamId).getMessage())
                             .getRawOutputContents(0))
                     .isEqualTo(request.getRawInputContents(0));
         }
     }
 
     @Test
-    void criticalUploadGetsItsWholeWindowAndPausesTheOthers() {
+    void criticalUploadGetsItsWholeWindowAndTheOthersShareOne() {
         List<String> grants = new ArrayList<>();
         EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
         UploadWindows windows = new UploadWindows();
@@ -193,7 +194,8 @@ class EarlyAdmissionTest {
             @Override
             public ChannelFuture writeWindowUpdate(
                     ChannelHandlerContext context, int streamId, int incrementBytes, ChannelPromise promise) {
-                grants.add(streamId + (incrementBytes > BODY_BYTES ? " whole" : " part"));
+                grants.add(streamId
+                        + (incrementBytes > BODY_BYTES ? " whole" : " " + Math.round(incrementBytes / 1e6) + " MB"));
                 return promise;
             }
         });
@@ -204,9 +206,13 @@ class EarlyAdmissionTest {
 
         critical.allowBody(true);
         bulk.allowBody(false);
-        assertThat(grants).containsExactly("3 whole");
+        UploadWindows.Upload second = windows.new Upload(5);
+        second.allowBody(false);
+        assertThat(grants).containsExactly("3 whole", "1 2 MB", "5 1 MB");
 
-        critical.end();
-        assertThat(grants).containsExactly("3 whole", "1 part");
+        bulk.end();
+        second.end();
+        windows.new Upload(7).allowBody(false);
+        assertThat(grants).endsWith("7 2 MB");
     }
 }
