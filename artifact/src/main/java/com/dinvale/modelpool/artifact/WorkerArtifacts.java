@@ -58,14 +58,14 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         return lease;
     }
 
-    /** Fetches {@code artifact} into the cache at a third of the possible rate until a replica needs it, unless the cache is disabled. */
+    /** Fetches {@code artifact} into the cache with the lowest priority until a replica needs it, unless the cache is disabled. */
     public void prefetchArtifact(ApprovedArtifact artifact) {
         submitTask(() -> engine.prefetchArtifact(artifact));
     }
 
-    /** Limits all but critical transfers to {@code cpuCount} CPUs, if that is less than one. */
-    public void setSpareCpus(double cpuCount) {
-        engine.setSpareCpus(cpuCount);
+    /** Limits prefetches to {@code idleCpus}, and other transfers that are not critical to {@code spareCpus}. */
+    public void setSpareCpus(double spareCpus, double idleCpus) {
+        engine.setSpareCpus(spareCpus, idleCpus);
     }
 
     /** {@code protectedWorker} means that transfers compete with a reserve for a CPU, so other workers should upload. */

@@ -209,16 +209,6 @@ class PeerTransferTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(220));
     }
 
-    @Test
-    void prefetchUsesAThirdOfItsLink() {
-        Worker worker = fleet.addWorker(TransferScheme.CHAIN, 8 * SIZE);
-        long startNanos = System.nanoTime();
-        worker.prefetch(artifact);
-        fleet.waitForHolders(artifact, 1);
-        // The link needs 125 ms, of which the cap's burst saves 20 for each of two requests.
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(250));
-    }
-
     @ParameterizedTest
     @EnumSource(names = {"CHAIN", "SWARM"})
     void loadThatJoinsAPrefetchLeavesItsSlowSource(TransferScheme scheme) {

@@ -226,7 +226,7 @@ public final class TransferFleet implements AutoCloseable {
         }
 
         void setSpareCpus(double cpuCount) {
-            artifacts.setSpareCpus(cpuCount);
+            artifacts.setSpareCpus(cpuCount, cpuCount);
         }
 
         void prefetch(ApprovedArtifact artifact) {

@@ -8,9 +8,10 @@ import java.util.List;
  * What a worker's reserves leave for artifact transfers.
  *
  * @param spareCpus the CPUs that are neither exclusive nor busy with a reserved share now
+ * @param idleCpus the CPUs that are neither exclusive nor busy with any request now
  * @param protectedWorker whether other workers should do the uploads
  */
-record ReserveGuard(double spareCpus, boolean protectedWorker) {
+record ReserveGuard(double spareCpus, double idleCpus, boolean protectedWorker) {
     static final long UPDATE_PERIOD_NANOS = 100_000_000;
 
     /** Transfers also cost kernel time outside their own threads, which this margin on the shares covers. */
@@ -39,6 +40,8 @@ record ReserveGuard(double spareCpus, boolean protectedWorker) {
                 cpuCount - cpusPerSlot * (exclusiveCount + SHARE_MARGIN * Math.min(reservedShare, busySlotCount));
         double unreservedCpus = cpuCount - cpusPerSlot * (exclusiveCount + reservedShare);
         return new ReserveGuard(
-                spareCpus, (exclusiveCount > 0 && cpuCount <= slotCount) || unreservedCpus < MIN_UPLOADER_CPUS);
+                spareCpus,
+                cpuCount - cpusPerSlot * Math.max(exclusiveCount, busySlotCount),
+                (exclusiveCount > 0 && cpuCount <= slotCount) || unreservedCpus < MIN_UPLOADER_CPUS);
     }
 }

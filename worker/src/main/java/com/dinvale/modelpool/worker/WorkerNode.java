@@ -153,7 +153,7 @@ public final class WorkerNode implements RunningNode {
                 settings.slotCount(),
                 core.listReplicas(),
                 core.getSlots().countBusySlots());
-        artifacts.setSpareCpus(guard.spareCpus());
+        artifacts.setSpareCpus(guard.spareCpus(), guard.idleCpus());
         if (guard.protectedWorker() != protectedWorker) {
             protectedWorker = guard.protectedWorker();
             artifacts.setProtected(protectedWorker);

@@ -12,12 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReserveGuardTest {
     @ParameterizedTest
     @CsvSource({
-        "READY, 0, 1.75, 2, 0.075, true",
-        "READY, 0, 1.75, 0, 2, true",
-        "READY, 0, 0.25, 2, 1.725, false",
-        "READY, 1, 0, 2, 1, true",
-        "READY, 1, 0.5, 1, 0.45, true",
-        "FETCHING, 1, 0.5, 2, 2, false"
+        "READY, 0, 1.75, 2, 0.075, 0, true",
+        "READY, 0, 1.75, 0, 2, 2, true",
+        "READY, 0, 0.25, 2, 1.725, 0, false",
+        "READY, 1, 0, 2, 1, 0, true",
+        "READY, 1, 0.5, 1, 0.45, 1, true",
+        "FETCHING, 1, 0.5, 2, 2, 0, false"
     })
     void transfersGetWhatTheServingReservesOfATwoCpuWorkerLeave(
             ReplicaState state,
@@ -25,6 +25,7 @@ class ReserveGuardTest {
             double share,
             int busySlots,
             double spareCpus,
+            double idleCpus,
             boolean protectedWorker) {
         ReplicaStatus replica = ReplicaStatus.newBuilder()
                 .setState(state)
@@ -33,6 +34,7 @@ class ReserveGuardTest {
                 .build();
         ReserveGuard guard = ReserveGuard.evaluate(2, 2, List.of(replica), busySlots);
         assertThat(guard.spareCpus()).isCloseTo(spareCpus, within(1e-9));
+        assertThat(guard.idleCpus()).isEqualTo(idleCpus);
         assertThat(guard.protectedWorker()).isEqualTo(protectedWorker);
     }
 }

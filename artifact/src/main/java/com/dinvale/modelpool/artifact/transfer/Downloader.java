@@ -35,7 +35,7 @@ final class Downloader {
     private @Nullable Fetch lastServed;
     private boolean leaderConnected;
     private boolean waitingForCap;
-    /** The fetch that waits for the CPU budget, or pauses between the requests of a prefetch. */
+    /** The fetch that waits for the CPU budget. */
     private @Nullable Fetch pausedFetch;
 
     private Scheduler.Timer resumeTimer = () -> {};
@@ -136,7 +136,7 @@ final class Downloader {
             if (progressing.outranks(fetch.getPriority())) {
                 break;
             }
-            long waitNanos = Math.max(fetch.getPauseNanos(), budget.getWaitNanos(fetch.getPriority(), nowNanos));
+            long waitNanos = budget.getWaitNanos(fetch.getPriority(), nowNanos);
             if (waitNanos > 0) {
                 pausedFetch = fetch;
                 resumeTimer = transport.getLoop().schedule(waitNanos, this::sendRequests);

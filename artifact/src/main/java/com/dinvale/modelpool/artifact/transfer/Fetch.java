@@ -5,7 +5,6 @@ import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.core.transfer.ChunkPicker;
 import com.dinvale.modelpool.core.transfer.FetchPriority;
-import com.dinvale.modelpool.core.transfer.PrefetchPacer;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.*;
@@ -31,8 +30,8 @@ final class Fetch implements ChunkSource.Listener {
     private static final long STORE_OUTAGE_NANOS = 10_000_000_000L;
 
     private static final long FAILURE_NANOS = 120_000_000_000L;
-    /** Half of what four peers allow. Fewer chunks in flight delay requests less: journal/swarm-leaves.md. */
-    private static final int LEAF_WINDOW_CHUNKS = 4;
+    /** Of a leaf or a prefetch: half of what four peers allow, which delays requests less (journal/swarm-leaves.md). */
+    private static final int REDUCED_WINDOW_CHUNKS = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(Fetch.class);
 
@@ -45,12 +44,8 @@ final class Fetch implements ChunkSource.Listener {
     private final Set<String> failedPeers = new LinkedHashSet<>();
     private final Deque<String> sparePeers = new ArrayDeque<>();
     private FetchPriority priority;
-    private final PrefetchPacer prefetchPacer = new PrefetchPacer();
     private @Nullable ChunkManifest manifest;
     private ChunkPicker picker = new ChunkPicker(0);
-    /** In a swarm it is random, so that several readers of the store bring in different chunks. */
-    private int startIndex;
-
     private long stalledNanos;
     private int timeoutCount;
     /** The time until the fetch finds sources by itself; 0 if it does not wait for the tracker. */
@@ -96,15 +91,6 @@ final class Fetch implements ChunkSource.Listener {
             List.copyOf(sources).forEach(this::removeSource);
             requestSources();
         }
-    }
-
-    /** Returns how long this fetch must wait before its next request. */
-    long getPauseNanos() {
-        return priority == FetchPriority.PREFETCH
-                ? prefetchPacer.getPauseNanos(
-                        countAssignedChunks() > 0,
-                        downloader.getTransport().getLoop().getNanos())
-                : 0;
     }
 
     /** Returns whether chunks are arriving, in which case fetches of a lower priority leave the link to this one. */
@@ -216,23 +202,23 @@ final class Fetch implements ChunkSource.Listener {
         source.assignedChunks.clear();
     }
 
-    /** Assigns chunks to a source that has room, taking the sources in turn. */
+    /** Assigns chunks to the source with the fewest, or else in turn, so that a slow one cannot fill the window. */
     @Nullable
     ChunkRequest planRequest() {
-        if (countAssignedChunks() >= getWindowChunks()) {
+        ChunkManifest known = manifest;
+        if (known == null || countAssignedChunks() >= getWindowChunks()) {
             return null;
         }
-        ChunkManifest known = manifest;
-        for (int count = 0; known != null && count < sources.size(); count++) {
-            Collections.rotate(sources, -1);
-            ChunkSource source = sources.getLast();
+        sources.sort(Comparator.comparingInt(source -> source.assignedChunks.cardinality()));
+        for (ChunkSource source : sources) {
             int capacity = source.getRequestCapacity(known.getChunkBytes());
             ChunkPicker.Range range = capacity == 0 ? null : pickChunks(source, capacity);
             if (range != null) {
                 int endIndex = range.firstIndex() + range.count();
                 source.assignedChunks.set(range.firstIndex(), endIndex);
                 source.reserved = true;
-                prefetchPacer.recordRequest(downloader.getTransport().getLoop().getNanos());
+                sources.remove(source);
+                sources.add(source);
                 return new ChunkRequest(
                         known.getChunkOffset(endIndex) - known.getChunkOffset(range.firstIndex()), () -> {
                             source.reserved = false;
@@ -246,10 +232,9 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private int getWindowChunks() {
-        if (priority == FetchPriority.PREFETCH) {
-            return 1;
-        }
-        return leaf && priority != FetchPriority.CRITICAL ? LEAF_WINDOW_CHUNKS : Integer.MAX_VALUE;
+        return priority == FetchPriority.PREFETCH || (leaf && priority != FetchPriority.CRITICAL)
+                ? REDUCED_WINDOW_CHUNKS
+                : Integer.MAX_VALUE;
     }
 
     private int countAssignedChunks() {
@@ -259,14 +244,16 @@ final class Fetch implements ChunkSource.Listener {
     }
 
     private ChunkPicker.@Nullable Range pickChunks(ChunkSource source, int maxCount) {
-        if (scheme != TransferScheme.SWARM || source.getPeerAddress() == null) {
-            return picker.pickInOrder(startIndex, maxCount);
+        if (scheme != TransferScheme.SWARM) {
+            return picker.pickInOrder(maxCount);
         }
         List<BitSet> peerChunks = sources.stream()
                 .map(ChunkSource::getOfferedChunks)
                 .filter(Objects::nonNull)
                 .toList();
-        return picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
+        return source.getPeerAddress() == null
+                ? picker.pickAbsent(peerChunks, maxCount, ThreadLocalRandom.current())
+                : picker.pickRare(source.getOfferedChunks(), peerChunks, ThreadLocalRandom.current());
     }
 
     @Override
@@ -277,9 +264,6 @@ final class Fetch implements ChunkSource.Listener {
         try {
             manifest = ChunkManifest.decodeApproved(encoded, artifact);
             picker = new ChunkPicker(manifest.getChunkCount());
-            startIndex = scheme == TransferScheme.SWARM
-                    ? ThreadLocalRandom.current().nextInt(manifest.getChunkCount()) & ~1
-                    : 0;
             stalledNanos = 0;
             entry.startWriting(manifest, downloader.getPrefaulter());
         } catch (OperationFailedException e) {

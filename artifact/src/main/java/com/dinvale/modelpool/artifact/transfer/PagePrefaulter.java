@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class PagePrefaulter {
     private static final MemorySegment SCHED_GETAFFINITY = Libc.findFunction("sched_getaffinity");
 
     private final Runnable threadInitializer;
+    private final BooleanSupplier cpuSpare;
     private final MemorySegment cpuMask = Arena.ofAuto().allocate(JAVA_LONG, CPU_MASK_WORDS);
     private final AtomicInteger threadCount = new AtomicInteger();
     private final BlockingQueue<Long> emptyAddresses = new LinkedBlockingQueue<>();
@@ -44,7 +46,9 @@ final class PagePrefaulter {
 
     private boolean addressesReserved;
 
-    PagePrefaulter(Runnable threadInitializer) {
+    /** {@code cpuSpare} tells whether the threads may run, because no budget meters their CPU time. */
+    PagePrefaulter(Runnable threadInitializer, BooleanSupplier cpuSpare) {
+        this.cpuSpare = cpuSpare;
         this.threadInitializer = threadInitializer;
     }
 
@@ -53,7 +57,7 @@ final class PagePrefaulter {
         // With one CPU nothing runs in parallel, and the extra work cost a critical model on the other CPU 10 ms at
         // p99.
         int maxThreadCount = Math.min(MAX_THREAD_COUNT, countPermittedCpus() - 1);
-        if (maxThreadCount <= 0) {
+        if (maxThreadCount <= 0 || !cpuSpare.getAsBoolean()) {
             return;
         }
         if (!addressesReserved) {

@@ -71,7 +71,14 @@ public final class TransferEngine {
         Transport transport = new Transport(loop, node.security());
         verifier = new ChunkVerifier(loop, budget, threadInitializer);
         downloader = new Downloader(
-                transport, settings, cache, verifier, new PagePrefaulter(threadInitializer), metrics, budget, tracker);
+                transport,
+                settings,
+                cache,
+                verifier,
+                new PagePrefaulter(threadInitializer, () -> !budget.isLimited()),
+                metrics,
+                budget,
+                tracker);
         PeerServer server = new PeerServer(loop, settings, cache, metrics, budget);
         listener = transport.listen(
                 node.getListenAddress(settings.port()),
@@ -143,8 +150,8 @@ public final class TransferEngine {
     }
 
     /** May be called from any thread. */
-    public void setSpareCpus(double cpuCount) {
-        budget.setShare(cpuCount);
+    public void setSpareCpus(double spareCpus, double idleCpus) {
+        budget.setShares(spareCpus, idleCpus);
     }
 
     public void setProtected(boolean next) {

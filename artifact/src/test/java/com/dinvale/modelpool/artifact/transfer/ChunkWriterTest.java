@@ -33,7 +33,7 @@ class ChunkWriterTest {
         indexes.add(indexes.getFirst());
 
         Path file = directory.resolve("artifact");
-        try (ChunkWriter writer = new ChunkWriter(file, manifest, new PagePrefaulter(() -> {}))) {
+        try (ChunkWriter writer = new ChunkWriter(file, manifest, new PagePrefaulter(() -> {}, () -> true))) {
             for (int index : indexes) {
                 writer.writeChunk(
                         index,

@@ -13,7 +13,7 @@ class PagePrefaulterTest {
     void holdsBoundedMemoryDuringWritesAndNoneAfterwards() {
         assumeTrue(Runtime.getRuntime().availableProcessors() > 1);
         Set<Thread> threads = ConcurrentHashMap.newKeySet();
-        PagePrefaulter prefaulter = new PagePrefaulter(() -> threads.add(Thread.currentThread()));
+        PagePrefaulter prefaulter = new PagePrefaulter(() -> threads.add(Thread.currentThread()), () -> true);
         for (int fetchIndex = 0; fetchIndex < 2; fetchIndex++) {
             waitUntil(() -> {
                 prefaulter.supplyPage();

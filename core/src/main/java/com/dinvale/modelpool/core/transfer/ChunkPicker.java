@@ -22,14 +22,19 @@ public final class ChunkPicker {
         unassigned.set(0, chunkCount);
     }
 
+    /** Picks in file order. A source that is itself fetching in that order can serve these soonest. */
+    public @Nullable Range pickInOrder(int maxCount) {
+        return unassigned.isEmpty() ? null : assignRun(unassigned, unassigned.nextSetBit(0), maxCount);
+    }
+
     /**
-     * Picks in file order from {@code startIndex} on, and then from the beginning. A source that is itself fetching in
-     * that order can serve these soonest.
+     * Picks random chunks that no peer has, for a swarm's reader of the store. Several readers thus bring in one copy
+     * together, each at its own rate.
      */
-    public @Nullable Range pickInOrder(int startIndex, int maxCount) {
-        int first = unassigned.nextSetBit(startIndex);
-        first = first >= 0 ? first : unassigned.nextSetBit(0);
-        return first < 0 ? null : assignRange(first, Math.min(maxCount, unassigned.nextClearBit(first) - first));
+    public @Nullable Range pickAbsent(List<BitSet> peerChunks, int maxCount, RandomGenerator random) {
+        BitSet candidates = (BitSet) unassigned.clone();
+        peerChunks.forEach(candidates::andNot);
+        return candidates.isEmpty() ? null : assignRun(candidates, drawIndex(candidates, random), maxCount);
     }
 
     /**
@@ -50,14 +55,13 @@ public final class ChunkPicker {
         siblings.and(unassigned);
         for (int index = siblings.nextSetBit(0); index >= 0; index = siblings.nextSetBit(index + 1)) {
             if (candidates.get(index)) {
-                return assignRange(index, 1);
+                return assignRun(candidates, index, 1);
             }
         }
         int best = -1;
         int bestHolderCount = Integer.MAX_VALUE;
         for (int attempt = 0; attempt < RAREST_CANDIDATES; attempt++) {
-            int index = candidates.nextSetBit(random.nextInt(chunkCount));
-            index = index >= 0 ? index : candidates.nextSetBit(0);
+            int index = drawIndex(candidates, random);
             int holderCount = 0;
             for (BitSet chunks : peerChunks) {
                 holderCount += chunks.get(index) ? 1 : 0;
@@ -68,10 +72,17 @@ public final class ChunkPicker {
             }
         }
         siblings.set(best ^ 1);
-        return assignRange(best, 1);
+        return assignRun(candidates, best, 1);
     }
 
-    private Range assignRange(int first, int count) {
+    /** Draws the first candidate from a random pair on. */
+    private int drawIndex(BitSet candidates, RandomGenerator random) {
+        int index = candidates.nextSetBit(random.nextInt(chunkCount) & ~1);
+        return index >= 0 ? index : candidates.nextSetBit(0);
+    }
+
+    private Range assignRun(BitSet candidates, int first, int maxCount) {
+        int count = Math.min(maxCount, candidates.nextClearBit(first) - first);
         unassigned.clear(first, first + count);
         return new Range(first, count);
     }

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 /**
  * Limits the transfer thread to the CPU time that a worker's reserves are not using. Priorities cannot do that: with an
  * equal one the thread takes half of a busy slot, and with a lower one unreserved requests starve it
- * (journal/transfer-pacing.md). {@link #setShare} may be called from any thread; the rest is confined to that thread.
+ * (journal/transfer-pacing.md). {@link #setShares} may be called from any thread; the rest is confined to that thread.
  */
 public final class CpuBudget {
     /** A fully reserved worker still makes progress, at about 10 MB/s. */
@@ -22,6 +22,7 @@ public final class CpuBudget {
 
     private final LongSupplier threadCpuNanos;
     private volatile double share = 1;
+    private volatile double prefetchShare = 1;
     private boolean metering;
     private long sampleNanos;
     private long sampleCpuNanos;
@@ -35,9 +36,15 @@ public final class CpuBudget {
         this.threadCpuNanos = threadCpuNanos;
     }
 
-    /** A {@code cpuCount} of 1 or more means no limit. */
-    public void setShare(double cpuCount) {
-        share = Math.max(MIN_SHARE, cpuCount);
+    /**
+     * A value of 1 or more means no limit.
+     *
+     * @param spareCpus what the reserves are not using
+     * @param idleCpus what no request is using, which is the limit for prefetches
+     */
+    public void setShares(double spareCpus, double idleCpus) {
+        share = Math.max(MIN_SHARE, spareCpus);
+        prefetchShare = Math.clamp(idleCpus, MIN_SHARE, share);
     }
 
     public boolean isLimited() {
@@ -46,7 +53,7 @@ public final class CpuBudget {
 
     /** Returns how long to wait before asking again, or 0 if a transfer of {@code priority} may continue. */
     public long getWaitNanos(FetchPriority priority, long nowNanos) {
-        double currentShare = share;
+        double currentShare = priority == FetchPriority.PREFETCH ? prefetchShare : share;
         if (currentShare >= 1 || priority == FetchPriority.CRITICAL) {
             metering &= currentShare < 1;
             return 0;

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
 final class SourceSelector {
     private static final int SPARE_PEERS = 2;
-    /** Store readers that replace protected seeds. With one, a surge's fetches took 52 s: journal/transfer-pacing.md. */
-    private static final int MAX_RELIEF_READERS = 4;
+    /** So many fill the link of the store even if some are slow: journal/swarm-throughput.md. */
+    private static final int MAX_STORE_READERS = 4;
+    /** With more members for each seed or reader, a swarm gets another reader. A small one reads the store once. */
+    private static final int MEMBERS_PER_ORIGIN = 5;
 
     // Costs in forwarding hops. A second upload halves the rate of two whole chains, so only a very long chain
     // branches.
@@ -37,7 +39,7 @@ final class SourceSelector {
             }
         }
         for (TrackedFetch other : holders.fetches().values()) {
-            // Prefetches are slow on purpose, so they form chains and swarms of their own.
+            // Prefetches yield to all other work, so they form chains and swarms of their own.
             if (!other.equals(fetch)
                     && other.isPrefetch() == fetch.isPrefetch()
                     && isEligible(other.worker, nowNanos)) {
@@ -98,19 +100,34 @@ final class SourceSelector {
         return !listOrigins().isEmpty();
     }
 
-    /** Returns whether this fetch should read the store, because there is no whole copy or only on protected workers. */
+    /** Returns whether this fetch should read the store, because the swarm has no origin or too few for its size. */
     boolean needsStoreReader() {
-        return !hasSpareSeed() && listStoreReaders().size() < (seeds.isEmpty() ? 1 : MAX_RELIEF_READERS);
+        List<Peer> readers = listStoreReaders();
+        if (fetch.storeFailed || fetch.worker.isProtected()) {
+            return listSpareSeeds().isEmpty() && readers.isEmpty();
+        }
+        long readerCount = readers.stream().filter(peer -> !peer.isProtected()).count();
+        return readers.size() < MAX_STORE_READERS
+                && fetchers.size()
+                        >= MEMBERS_PER_ORIGIN * (readerCount + listSpareSeeds().size());
     }
 
-    private boolean hasSpareSeed() {
-        return seeds.stream().anyMatch(seed -> !seed.isProtected() || fetch.isCritical() || fetch.storeFailed);
+    /** Returns the seeds that may upload. A protected one does only for a critical fetch, or if the store has failed. */
+    private List<Peer> listSpareSeeds() {
+        return seeds.stream()
+                .filter(seed -> !seed.isProtected() || fetch.isCritical() || fetch.storeFailed)
+                .toList();
     }
 
     private List<Peer> listOrigins() {
-        return hasSpareSeed()
-                ? seeds
-                : Stream.concat(listStoreReaders().stream(), seeds.stream()).toList();
+        return Stream.concat(listSpareSeeds().stream(), listStoreReaders().stream())
+                .toList();
+    }
+
+    /** Returns any origin with the fewest uploads, for a fetch that has stalled. */
+    @Nullable
+    Peer selectRescueOrigin() {
+        return selectIdlePeer(Stream.concat(seeds.stream(), listStoreReaders().stream()), Integer.MAX_VALUE);
     }
 
     private List<Peer> listStoreReaders() {
@@ -130,7 +147,11 @@ final class SourceSelector {
     /** Returns the origin, or else any peer, with the fewest uploads, if it has fewer than {@code uploadLimit}. */
     @Nullable
     Peer selectIdlePeer(boolean originOnly, int uploadLimit) {
-        return (originOnly ? listOrigins().stream() : streamMembers())
+        return selectIdlePeer(originOnly ? listOrigins().stream() : streamMembers(), uploadLimit);
+    }
+
+    private @Nullable Peer selectIdlePeer(Stream<Peer> candidates, int uploadLimit) {
+        return candidates
                 .filter(peer -> computeUploadLoad(peer) < uploadLimit && !fetch.peers.contains(peer.address))
                 .min(Comparator.comparingInt(this::computeUploadLoad))
                 .orElse(null);
@@ -148,8 +169,11 @@ final class SourceSelector {
     /** Returns the unprotected peer with the fewest uploads among those that serve fewer than {@code leafLimit} leaves. */
     @Nullable
     Peer selectLeafSource(int leafLimit) {
+        // A reader announces each chunk from the store to one peer only, which must forward it.
+        List<Peer> readers = listStoreReaders();
         return Stream.concat(seeds.stream(), streamMembers())
                 .filter(peer -> !peer.isProtected()
+                        && !readers.contains(peer)
                         && peer.getLeafUploadCount() < leafLimit
                         && !fetch.peers.contains(peer.address))
                 .min(Comparator.comparingInt(peer -> peer.getLeafUploadCount() + peer.getUploadCount()))
@@ -164,7 +188,6 @@ final class SourceSelector {
                 : holders.fetches().get(fetchers.get(random.nextInt(fetchers.size())).address);
         return other != null
                         && other.scheme == fetch.scheme
-                        && !other.readsStore
                         && !other.leaf
                         && !other.peers.contains(fetch.worker.address)
                         && !other.excludedPeers.contains(fetch.worker.address)

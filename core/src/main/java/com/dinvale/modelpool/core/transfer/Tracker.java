@@ -228,7 +228,7 @@ public final class Tracker {
         fetch.readsStore = selector.needsStoreReader();
         // A fetch that stalls although none of its peers failed may be cut off from every origin.
         boolean stalled = repeated && fetch.peers.size() == previousPeers.size();
-        Peer origin = selector.selectIdlePeer(true, stalled ? Integer.MAX_VALUE : SWARM_DEGREE);
+        Peer origin = stalled ? selector.selectRescueOrigin() : selector.selectIdlePeer(true, SWARM_DEGREE);
         while (origin != null) {
             addSource(fetch, origin.address);
             origin = fetch.peers.size() < SWARM_DEGREE ? selector.selectIdlePeer(true, 1) : null;

@@ -10,11 +10,16 @@ import org.junit.jupiter.api.Test;
 
 class ChunkPickerTest {
     @Test
-    void orderWrapsAroundFromTheStartIndex() {
-        ChunkPicker wrapping = new ChunkPicker(5);
-        assertThat(wrapping.pickInOrder(2, 8)).isEqualTo(new ChunkPicker.Range(2, 3));
-        assertThat(wrapping.pickInOrder(2, 8)).isEqualTo(new ChunkPicker.Range(0, 2));
-        assertThat(wrapping.pickInOrder(2, 8)).isNull();
+    void storeReaderPicksOnlyChunksThatNoPeerHas() {
+        ChunkPicker picker = new ChunkPicker(64);
+        Random random = new Random(1);
+        List<BitSet> peerChunks = List.of(BitSet.valueOf(new long[] {0xFF0FL}), BitSet.valueOf(new long[] {7L << 40}));
+        BitSet picked = new BitSet();
+        for (ChunkPicker.Range range; (range = picker.pickAbsent(peerChunks, 2, random)) != null; ) {
+            picked.set(range.firstIndex(), range.firstIndex() + range.count());
+        }
+        assertThat(picked.toLongArray()).containsExactly(~(0xFF0FL | 7L << 40));
+        assertThat(picker.pickInOrder(8)).isEqualTo(new ChunkPicker.Range(0, 4));
     }
 
     @Test

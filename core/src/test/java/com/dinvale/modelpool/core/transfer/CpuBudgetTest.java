@@ -13,10 +13,18 @@ class CpuBudgetTest {
     private long cpuNanos;
 
     @ParameterizedTest
-    @CsvSource({"BULK, 0.25, 0.25", "PREFETCH, -0.5, 0.02", "STANDARD, 1.5, 1", "CRITICAL, 0, 1"})
-    void busyTransferThreadGetsItsShare(FetchPriority priority, double spareCpus, double expectedShare) {
+    @CsvSource({
+        "BULK, 0.25, 0, 0.25",
+        "PREFETCH, -0.5, 1, 0.02",
+        "PREFETCH, 2, 0, 0.02",
+        "PREFETCH, 2, 1, 1",
+        "STANDARD, 1.5, 0, 1",
+        "CRITICAL, 0, 0, 1"
+    })
+    void busyTransferThreadGetsItsShare(
+            FetchPriority priority, double spareCpus, double idleCpus, double expectedShare) {
         CpuBudget budget = new CpuBudget(() -> cpuNanos);
-        budget.setShare(spareCpus);
+        budget.setShares(spareCpus, idleCpus);
         long nowNanos = 0;
         while (nowNanos < 60_000_000_000L) {
             long waitNanos = budget.getWaitNanos(priority, nowNanos);
@@ -29,7 +37,7 @@ class CpuBudgetTest {
     @Test
     void transfersProgressAlthoughOverheadExceedsTheShare() {
         CpuBudget budget = new CpuBudget(() -> cpuNanos);
-        budget.setShare(0);
+        budget.setShares(0, 0);
         long nowNanos = 0;
         long transferNanos = 0;
         while (nowNanos < 60_000_000_000L) {

@@ -79,10 +79,11 @@ class TrackerTest {
     }
 
     @Test
-    void swarmHasOneStoreReaderAndEvenUploads() {
+    void swarmHasFourStoreReadersAndEvenUploads() {
         startFetches(TransferScheme.SWARM, 0, 300);
         assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
-                .hasSize(1);
+                .hasSize(4)
+                .allMatch(reply -> reply.getPeersCount() == 4);
         List<String> uploaders = listUploaders();
         assertThat(replies.keySet())
                 .allMatch(id -> Collections.frequency(uploaders, id) <= 5 && reachesOrigin(id, new HashSet<>()));
@@ -132,7 +133,7 @@ class TrackerTest {
     void memberThatBecomesProtectedHandsOverItsUploads() {
         startFetches(TransferScheme.SWARM, 1, 100);
         List<String> ids = IntStream.range(0, 20)
-                .mapToObj(index -> protectWorker("worker-" + 5 * index))
+                .mapToObj(index -> protectWorker("worker-" + (5 * index + 1)))
                 .toList();
         assertThat(ids).allMatch(id -> replies.get(id).getLeaf());
         assertThat(listUploaders()).doesNotContainAnyElementsOf(ids);
@@ -193,7 +194,7 @@ class TrackerTest {
             }
             assertThat(ids).allMatch(id -> reachesOrigin(id, new HashSet<>()));
             assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
-                    .hasSizeLessThanOrEqualTo(1);
+                    .hasSizeLessThanOrEqualTo(scheme == TransferScheme.SWARM ? 4 : 1);
         }
     }
 
@@ -203,11 +204,28 @@ class TrackerTest {
         startFetches(TransferScheme.SWARM, 0, 30);
         assertThat(replies.keySet())
                 .filteredOn(id -> replies.get(id).getStorePermitted())
-                .containsExactly("worker-0", "worker-1", "worker-2", "worker-3");
+                .containsExactly("worker-0", "worker-10", "worker-15", "worker-5");
+        assertThat(listUploaders()).noneMatch(id -> id.startsWith("protected"));
 
         requestSources("worker-0", createRequest(TransferScheme.SWARM).setStoreFailed(true));
         assertThat(replies.get("worker-0").getStorePermitted()).isFalse();
         assertThat(replies.get("worker-0").getPeersList()).anyMatch(id -> id.startsWith("protected"));
+    }
+
+    @Test
+    void storeJoinsTheSeedsOfASwarmThatOutgrowsThemAndItsReadersServeNoLeaf() {
+        startFetches(TransferScheme.SWARM, 2, 10);
+        assertThat(replies.values()).noneMatch(TrackerReply::getStorePermitted);
+
+        IntStream.range(10, 40)
+                .forEach(index -> requestSources(addWorker("worker-" + index), createRequest(TransferScheme.SWARM)));
+        List<String> readers = replies.keySet().stream()
+                .filter(id -> replies.get(id).getStorePermitted())
+                .toList();
+        assertThat(readers).hasSize(4);
+        assertThat(startProtectedFetches(30, createRequest(TransferScheme.SWARM)))
+                .flatMap(id -> replies.get(id).getPeersList())
+                .doesNotContainAnyElementsOf(readers);
     }
 
     @Test
