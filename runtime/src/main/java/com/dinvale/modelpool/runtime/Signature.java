@@ -121,15 +121,15 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
         return tensors;
     }
 
-    /** Leaves out optional inputs: the protocol's metadata cannot mark them, and they may be all of a model's weights. */
     void writeTo(DataOutput output) throws IOException {
         output.writeUTF(platform);
-        for (List<Entry> entries : List.of(listRequiredInputs(), outputs)) {
+        for (List<Entry> entries : List.of(inputs, outputs)) {
             output.writeInt(entries.size());
             for (Entry entry : entries) {
                 output.writeUTF(entry.name());
                 output.writeUTF(entry.dataType().name());
                 output.writeBoolean(entry.ranked());
+                output.writeBoolean(entry.optional());
                 output.writeInt(entry.shape().size());
                 for (long dimension : entry.shape()) {
                     output.writeLong(dimension);
@@ -148,11 +148,12 @@ public record Signature(String platform, List<Entry> inputs, List<Entry> outputs
             String name = input.readUTF();
             DataType dataType = DataType.parseName(input.readUTF());
             boolean ranked = input.readBoolean();
+            boolean optional = input.readBoolean();
             List<Long> shape = new ArrayList<>();
             for (int rank = input.readInt(); rank > 0; rank--) {
                 shape.add(input.readLong());
             }
-            entries.add(new Entry(name, dataType, shape, ranked));
+            entries.add(new Entry(name, dataType, shape, ranked, optional));
         }
         return entries;
     }

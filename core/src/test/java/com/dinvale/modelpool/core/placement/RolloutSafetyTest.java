@@ -86,6 +86,31 @@ class RolloutSafetyTest {
         assertThat(pool.countReady(MODEL, "model.1")).isZero();
     }
 
+    /** The last two rows list only some of their optional inputs. */
+    @ParameterizedTest
+    @CsvSource({
+        "x:FP32:-1:4, 1, complete",
+        "x:FP32:-1:-1 bias:FP32:4, 2, complete",
+        "x:FP64:-1:4, 1, halted",
+        "x:FP32:-1:5, 1, halted",
+        "bias:FP32:4, 1, halted",
+        "bias:FP32:4, 100, complete",
+        "x:FP64:-1:4, 100, halted"
+    })
+    void requiredInputMayBecomeOptional(String optionalInputs, int optionalInputCount, String expectedPhase) {
+        startPool(2, 50);
+        pool.signaturesByDigest.put(
+                "model.1",
+                ModelSignature.newBuilder()
+                        .addAllOptionalInputs(parseTensors(optionalInputs))
+                        .setOptionalInputCount(optionalInputCount)
+                        .addAllOutputs(parseTensors("y:FP32:-1"))
+                        .build());
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(finishRollout()).isEqualTo(expectedPhase);
+    }
+
     @Test
     void widerSignatureCompletesAndCanBeUndone() {
         startPool(2, 50);

@@ -285,7 +285,7 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NO_ROOM, 25, MODEL_LOADING", "NO_ROOM, 500, DEADLINE", "LOADS_FAIL, 25, MODEL_FAILED"})
+    @CsvSource({"NO_CAPACITY, 25, MODEL_LOADING", "NO_CAPACITY, 500, DEADLINE", "LOADS_FAIL, 25, MODEL_FAILED"})
     void requestStopsWaitingWhenTheLeaderCannotLoadItsModel(BlockedModel.Cause cause, long delayMillis, String status) {
         pool.addModel("model", Priority.STANDARD, 6000);
         Request waiting = pool.sendRequest(0, "model");

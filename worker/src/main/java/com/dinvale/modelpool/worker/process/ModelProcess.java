@@ -3,9 +3,7 @@ package com.dinvale.modelpool.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
-import com.dinvale.modelpool.api.proto.TensorSpec;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.ModelProtocol;
@@ -218,27 +216,11 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         runner.setDeadlineNanos(model.getDeadlineNanos());
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
-        events.onReady(
-                ModelSignature.newBuilder()
-                        .setPlatform(signature.platform())
-                        .addAllInputs(convertEntries(signature.inputs()))
-                        .addAllOutputs(convertEntries(signature.outputs()))
-                        .build(),
-                warmUpNanos);
+        events.onReady(SignatureConverter.convertSignature(signature), warmUpNanos);
     }
 
     private long getAgeMillis(long nanos) {
         return (nanos - createdNanos) / 1_000_000;
-    }
-
-    private static List<TensorSpec> convertEntries(List<Signature.Entry> entries) {
-        return entries.stream()
-                .map(entry -> TensorSpec.newBuilder()
-                        .setName(entry.name())
-                        .setDatatype(entry.dataType().name())
-                        .addAllShape(entry.shape())
-                        .build())
-                .toList();
     }
 
     private RequestRunner getRunner() {

@@ -94,7 +94,7 @@ public final class ColdStarts {
                     case NONE, DEFERRED -> null;
                     case OVERLOADED -> BlockedModel.Cause.TOO_MANY_LOADS;
                     case FAILING -> BlockedModel.Cause.LOADS_FAIL;
-                    case NO_CAPACITY -> BlockedModel.Cause.NO_ROOM;
+                    case NO_CAPACITY -> BlockedModel.Cause.NO_CAPACITY;
                 };
     }
 }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.TensorSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,37 +11,50 @@ import org.jspecify.annotations.Nullable;
 final class SignatureCheck {
     private SignatureCheck() {}
 
-    /** Returns the first such change, or null. A signature without outputs is unknown, and breaks nothing. */
+    /**
+     * Returns the first such change, or null. A signature without outputs is unknown, and breaks nothing. Changes of
+     * optional inputs, which may be weights that no client sends, are left to the rollout's count of rejected requests.
+     */
     static @Nullable String findBreakingChange(ModelSignature earlier, ModelSignature next) {
         if (earlier.getOutputsCount() == 0 || next.getOutputsCount() == 0) {
             return null;
         }
+        List<TensorSpec> nextInputs = new ArrayList<>(next.getInputsList());
+        nextInputs.addAll(next.getOptionalInputsList());
+        boolean truncated = next.getOptionalInputCount() > next.getOptionalInputsCount();
         for (TensorSpec input : earlier.getInputsList()) {
-            TensorSpec other = findTensor(next.getInputsList(), input);
-            if (other == null || !acceptsShape(other, input)) {
-                return describeChange("input", input, other);
+            TensorSpec other = findByName(nextInputs, input);
+            if (other == null ? !truncated : !hasDatatype(other, input)) {
+                return "it lacks the " + describeTensor("input", input);
+            }
+            if (other != null && !acceptsShape(other, input)) {
+                return "the shape of the " + describeTensor("input", input) + " is " + other.getShapeList() + ", not "
+                        + input.getShapeList();
             }
         }
         for (TensorSpec input : next.getInputsList()) {
-            if (earlier.getInputsList().stream()
-                    .noneMatch(other -> other.getName().equals(input.getName()))) {
+            if (findByName(earlier.getInputsList(), input) == null) {
                 return "it requires the new input '" + input.getName() + "'";
             }
         }
         for (TensorSpec output : earlier.getOutputsList()) {
-            if (findTensor(next.getOutputsList(), output) == null) {
-                return describeChange("output", output, null);
+            TensorSpec other = findByName(next.getOutputsList(), output);
+            if (other == null || !hasDatatype(other, output)) {
+                return "it lacks the " + describeTensor("output", output);
             }
         }
         return null;
     }
 
-    private static @Nullable TensorSpec findTensor(List<TensorSpec> tensors, TensorSpec expected) {
+    private static @Nullable TensorSpec findByName(List<TensorSpec> tensors, TensorSpec expected) {
         return tensors.stream()
-                .filter(tensor -> tensor.getName().equals(expected.getName())
-                        && tensor.getDatatype().equals(expected.getDatatype()))
+                .filter(tensor -> tensor.getName().equals(expected.getName()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static boolean hasDatatype(TensorSpec tensor, TensorSpec expected) {
+        return tensor.getDatatype().equals(expected.getDatatype());
     }
 
     /** An empty shape may stand for an unknown rank. */
@@ -53,10 +67,7 @@ final class SignatureCheck {
                                         next.getShape(index) < 0 || next.getShape(index) == earlier.getShape(index)));
     }
 
-    private static String describeChange(String role, TensorSpec earlier, @Nullable TensorSpec next) {
-        String tensor = earlier.getDatatype() + " " + role + " '" + earlier.getName() + "'";
-        return next == null
-                ? "it lacks the " + tensor
-                : "the shape of the " + tensor + " is " + next.getShapeList() + ", not " + earlier.getShapeList();
+    private static String describeTensor(String role, TensorSpec tensor) {
+        return tensor.getDatatype() + " " + role + " '" + tensor.getName() + "'";
     }
 }

@@ -51,7 +51,7 @@ public final class LoadTracker {
         blockEndNanos = scheduler.getNanos() + BLOCK_EXPIRY_NANOS;
         blockCause = switch (cause) {
             case null -> null;
-            case NO_ROOM -> "no worker has room for one";
+            case NO_CAPACITY -> "no worker has room for one";
             case LOADS_FAIL -> "its loads keep failing";
             case STORE_DOWN -> "no worker has its artifact, and reads from the store fail";
             case TOO_MANY_LOADS -> "too many other models are loading";
