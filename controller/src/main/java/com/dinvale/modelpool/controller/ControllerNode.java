@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
@@ -38,7 +41,6 @@ import org.slf4j.LoggerFactory;
 
 /** A controller: a Raft member with the admin API that, while it leads, also runs the services of its term. */
 public final class ControllerNode implements RunningNode {
-    private static final long LEADERSHIP_CHECK_NANOS = 20_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
     private final String id;
@@ -106,8 +108,8 @@ public final class ControllerNode implements RunningNode {
                 3 * PoolFile.MAX_BYTES,
                 adminServer);
         loop.execute(() -> {
-            loop.scheduleRepeating(LEADERSHIP_CHECK_NANOS, this::checkLeadership);
-            loop.scheduleRepeating(SessionRegistry.TICK_NANOS, () -> {
+            loop.scheduleRepeating(RAFT.leadershipCheckPeriod().toNanos(), this::checkLeadership);
+            loop.scheduleRepeating(SESSIONS.tickPeriod().toNanos(), () -> {
                 LeaderTerm current = term;
                 if (current != null) {
                     current.getSessions().onTick();

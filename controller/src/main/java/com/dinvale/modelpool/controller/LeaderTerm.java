@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -30,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This controller's leadership for one Raft term: its writes, reads, sessions and services. Confined to the event loop. */
 final class LeaderTerm implements LeaderContext, StateWriter {
-    private static final long FENCE_TIMEOUT_NANOS = 8_000_000_000L;
-    private static final int MAX_QUEUED_WRITES = 1024;
 
     private final String leaderId;
     private final RaftMember member;
@@ -139,9 +139,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     @Override
     public CompletableFuture<ReplicatedState> commitChange(
             Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
-        if (queuedWriteCount >= MAX_QUEUED_WRITES) {
-            return CompletableFuture.failedFuture(
-                    new AdminException(503, MAX_QUEUED_WRITES + " changes are already waiting; this one was not made"));
+        if (queuedWriteCount >= ADMIN.maxQueuedWrites()) {
+            return CompletableFuture.failedFuture(new AdminException(
+                    503, ADMIN.maxQueuedWrites() + " changes are already waiting; this one was not made"));
         }
         queuedWriteCount++;
         CompletableFuture<ReplicatedState> write = lastWrite.thenComposeAsync(_ -> runWrite(author, decision), loop);
@@ -184,7 +184,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         CompletableFuture<Void> fenced = closed ? new CompletableFuture<>() : fence.apply(revision);
         CompletableFuture<Void> acknowledged = trackOperation(fenced);
         Scheduler.Timer timer = loop.schedule(
-                FENCE_TIMEOUT_NANOS,
+                ADMIN.fenceTimeout().toNanos(),
                 () -> acknowledged.completeExceptionally(
                         new AdminException(
                                 503,

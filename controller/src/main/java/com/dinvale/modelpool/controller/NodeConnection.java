@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -22,10 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The link from one worker or gateway. It becomes a session when the leader welcomes it. */
 final class NodeConnection implements NodeSession, LinkListener<NodeMessage, ControllerMessage> {
-    private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
-    private static final long SILENCE_TIMEOUT_NANOS = 30_000_000_000L;
-    /** With the period of {@link #maintainSession} added, this stays below {@code LeaderLink.LEADER_HEARTBEAT_NANOS}. */
-    private static final long HEARTBEAT_NANOS = 350_000_000;
 
     private final Scheduler scheduler;
     private final Consumer<NodeConnection> helloHandler;
@@ -55,7 +53,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     @Override
     public void onOpened(Link<ControllerMessage> opened) {
         link = opened;
-        helloTimer = scheduler.schedule(HELLO_TIMEOUT_NANOS, this::close);
+        helloTimer = scheduler.schedule(SESSIONS.helloTimeout().toNanos(), this::close);
     }
 
     @Override
@@ -114,7 +112,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     /** Asks the node for its policy, and then closes the link. */
     void requestPolicy(Consumer<Policy> receiver) {
         policyReceiver = receiver;
-        helloTimer = scheduler.schedule(HELLO_TIMEOUT_NANOS, this::close);
+        helloTimer = scheduler.schedule(SESSIONS.helloTimeout().toNanos(), this::close);
         send(ControllerMessage.newBuilder()
                 .setPolicyRequest(PolicyRequest.getDefaultInstance())
                 .build());
@@ -149,10 +147,10 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     /** Sends a heartbeat if one is due, and closes the session of a node that has long been silent. */
     void maintainSession(long unpausedNanos) {
-        if (scheduler.getNanos() - lastSendNanos > HEARTBEAT_NANOS) {
+        if (scheduler.getNanos() - lastSendNanos > SESSIONS.heartbeatInterval().toNanos()) {
             send(ControllerMessage.getDefaultInstance());
         }
-        if (unpausedNanos - lastUnpausedNanos > SILENCE_TIMEOUT_NANOS) {
+        if (unpausedNanos - lastUnpausedNanos > SESSIONS.silenceTimeout().toNanos()) {
             close();
         }
     }

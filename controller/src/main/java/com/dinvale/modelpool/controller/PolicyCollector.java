@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.NodeHello;
@@ -14,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls the gateways that search for a leader, for a forced restore. Confined to the event loop. */
 final class PolicyCollector {
-    /** In this time a gateway dials each of five controllers, even if four of them do not answer. */
-    private static final long COLLECTION_NANOS = 7_000_000_000L;
 
     private final NodeLoop loop;
     private final Map<String, Policy> policiesByCluster = new HashMap<>();
@@ -27,13 +27,13 @@ final class PolicyCollector {
         this.loop = loop;
     }
 
-    /** Completes once every gateway of a policy has answered, or after {@link #COLLECTION_NANOS}. Call it off the loop. */
+    /** Completes once every gateway of a policy has answered, or after {@code SESSIONS.policyCollectionTimeout()}. Call it off the loop. */
     CompletableFuture<GatewayPoll> collectPolicies() {
         return loop.callAndWait(() -> {
             if (result == null) {
                 policiesByCluster.clear();
                 answersByGateway.clear();
-                timeout = loop.schedule(COLLECTION_NANOS, () -> completePoll(true));
+                timeout = loop.schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> completePoll(true));
                 result = new CompletableFuture<>();
             }
             return result;

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.transport.link.Link;
@@ -11,7 +13,6 @@ import java.util.TreeMap;
 
 /** Encodes the update from a node's revision to the current policy, once for all nodes at that revision. */
 final class PolicyPublisher {
-    private static final int MAX_BASES = 16;
 
     private final NavigableMap<Long, PolicySnapshot> recentPolicies = new TreeMap<>();
     private final Map<Long, ByteBuf> updatesByBase = new HashMap<>();
@@ -22,7 +23,7 @@ final class PolicyPublisher {
 
     void setPolicy(PolicySnapshot policy) {
         recentPolicies.put(policy.getRevision(), policy);
-        if (recentPolicies.size() > MAX_BASES) {
+        if (recentPolicies.size() > SESSIONS.retainedPolicyCount()) {
             recentPolicies.pollFirstEntry();
         }
         releaseFrames();

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.controller.service.LeaderContext;
@@ -16,8 +18,6 @@ import org.slf4j.LoggerFactory;
  * revoked digests. Lives for one term, and is confined to the event loop.
  */
 final class RollbackDetector {
-    /** A running gateway finds a new leader within this time. */
-    private static final long CONNECT_TIMEOUT_NANOS = 2_000_000_000L;
 
     private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
@@ -30,7 +30,9 @@ final class RollbackDetector {
     RollbackDetector(LeaderContext context, Runnable rollbackHandler) {
         this.context = context;
         this.rollbackHandler = rollbackHandler;
-        long timeoutNanos = context.getPolicy().getPolicy().getGatewaysCount() == 0 ? 0 : CONNECT_TIMEOUT_NANOS;
+        long timeoutNanos = context.getPolicy().getPolicy().getGatewaysCount() == 0
+                ? 0
+                : SESSIONS.gatewayConnectTimeout().toNanos();
         context.getScheduler().schedule(timeoutNanos, () -> firstCheck.complete(null));
     }
 

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -21,14 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** The sessions of one term. It keeps their policy current and passes their events to the services. */
 final class SessionRegistry {
-    static final long TICK_NANOS = 100_000_000;
 
-    /** A change takes a worker some milliseconds, and if all are busy together, no hedge finds a free one. */
-    private static final int BATCH_COUNT = 16;
-
-    private static final int MIN_BATCH_SIZE = 24;
-    private static final long BATCH_INTERVAL_NANOS = 20_000_000;
-    private static final long DUPLICATE_ID_NANOS = 750_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(SessionRegistry.class);
 
     private final Map<String, NodeConnection> sessions = new LinkedHashMap<>();
@@ -45,7 +40,8 @@ final class SessionRegistry {
         this.context = context;
         this.services = services;
         publisher = new PolicyPublisher(policy);
-        clock = new PauseAwareClock(context.getScheduler()::getNanos, TICK_NANOS);
+        clock = new PauseAwareClock(
+                context.getScheduler()::getNanos, SESSIONS.tickPeriod().toNanos());
         rollbackDetector = new RollbackDetector(
                 context, () -> List.copyOf(sessions.values()).forEach(NodeConnection::close));
     }
@@ -105,7 +101,8 @@ final class SessionRegistry {
         NodeConnection previous = sessions.get(hello.getNodeId());
         if (previous != null
                 && previous.getHello().getIncarnation() != hello.getIncarnation()
-                && context.getScheduler().getNanos() - previous.getLastMessageNanos() < DUPLICATE_ID_NANOS) {
+                && context.getScheduler().getNanos() - previous.getLastMessageNanos()
+                        < SESSIONS.duplicateIdWindow().toNanos()) {
             return "another live process has the id " + hello.getNodeId();
         }
         return "";
@@ -146,14 +143,14 @@ final class SessionRegistry {
     }
 
     private void sendBatch() {
-        for (int count = Math.max(MIN_BATCH_SIZE, sessions.size() / BATCH_COUNT);
+        for (int count = Math.max(SESSIONS.minBatchSize(), sessions.size() / SESSIONS.batchCount());
                 count > 0 && !outdatedWorkers.isEmpty();
                 count--) {
             outdatedWorkers.removeFirst().sendPolicy(publisher);
         }
         batchScheduled = !outdatedWorkers.isEmpty();
         if (batchScheduled) {
-            context.getScheduler().schedule(BATCH_INTERVAL_NANOS, this::sendBatch);
+            context.getScheduler().schedule(SESSIONS.batchInterval().toNanos(), this::sendBatch);
         }
     }
 

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import java.util.ArrayList;
@@ -15,14 +17,6 @@ import java.util.function.Supplier;
  * after all of its callers have arrived, so the reply is never stale. Confined to the event loop.
  */
 final class LargeQueryQueue {
-    /** A query is charged this multiple of its duration. */
-    private static final int TIME_FACTOR = 5;
-    /** Charged for each caller: 50 MB/s in all, which leaves the links between controllers room for Raft. */
-    private static final int NANOS_PER_REPLY_BYTE = 20;
-    /** The charge that is not waited for, so that an occasional caller is answered at once. */
-    private static final long BURST_NANOS = 500_000_000;
-    /** A longer duration comes from a pause of this process. */
-    private static final long MAX_DURATION_NANOS = 400_000_000;
 
     private record Query(
             Supplier<CompletableFuture<ForwardedReply>> task, List<CompletableFuture<ForwardedReply>> callers) {}
@@ -63,22 +57,25 @@ final class LargeQueryQueue {
                 .exceptionally(Replies::convertFailure)
                 .thenAcceptAsync(
                         reply -> {
-                            long durationNanos = Math.min(scheduler.getNanos() - startNanos, MAX_DURATION_NANOS);
+                            long durationNanos = Math.min(
+                                    scheduler.getNanos() - startNanos,
+                                    ADMIN.maxQueryDuration().toNanos());
                             for (CompletableFuture<ForwardedReply> caller : query.callers()) {
                                 scheduler.schedule(
-                                        chargeTime(NANOS_PER_REPLY_BYTE
+                                        chargeTime(ADMIN.queryNanosPerByte()
                                                 * (long) reply.getBody().size()),
                                         () -> caller.complete(reply));
                             }
-                            scheduler.schedule(chargeTime((TIME_FACTOR - 1) * durationNanos), this::runNextQuery);
+                            scheduler.schedule(
+                                    chargeTime((ADMIN.queryTimeFactor() - 1) * durationNanos), this::runNextQuery);
                         },
                         loop);
     }
 
-    /** Returns the delay after which the charges are within {@link #BURST_NANOS} again. */
+    /** Returns the delay after which the charges are within {@code ADMIN.queryBurst()} again. */
     private long chargeTime(long nanos) {
         long nowNanos = scheduler.getNanos();
         chargedUntilNanos = Math.max(chargedUntilNanos, nowNanos) + nanos;
-        return Math.max(0, chargedUntilNanos - BURST_NANOS - nowNanos);
+        return Math.max(0, chargedUntilNanos - ADMIN.queryBurst().toNanos() - nowNanos);
     }
 }

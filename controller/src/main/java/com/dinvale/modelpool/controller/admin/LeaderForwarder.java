@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
@@ -8,18 +10,12 @@ import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.RaftMember;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Forwards an admin call to the leader, and retries during an election. A change is never sent twice. Blocks. */
 public final class LeaderForwarder {
-    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(110);
-    private static final Duration POLL_PERIOD = Duration.ofMillis(25);
-    /** After a leadership transfer, the previous leader may still have a reply in flight. */
-    private static final int POLLS_AFTER_LEADER_CHANGE = 8;
 
     private final String selfId;
     private final MemberSupervisor supervisor;
@@ -55,8 +51,8 @@ public final class LeaderForwarder {
                     throw new OperationFailedException("the outcome is unknown: " + e.getMessage(), e);
                 }
             }
-            LockSupport.parkNanos(POLL_PERIOD.toNanos());
-        } while (System.nanoTime() - startNanos < ELECTION_TIMEOUT.toNanos()
+            LockSupport.parkNanos(ADMIN.leaderPollPeriod().toNanos());
+        } while (System.nanoTime() - startNanos < ADMIN.leaderTimeout().toNanos()
                 && supervisor.getStatus().hasGroup());
         return ForwardedReply.getDefaultInstance();
     }
@@ -70,14 +66,14 @@ public final class LeaderForwarder {
                         PeerRequest.newBuilder()
                                 .setKind(PeerRequest.Kind.FORWARD_CALL)
                                 .setBody(call.toByteString()),
-                        CALL_TIMEOUT)
+                        ADMIN.forwardTimeout())
                 .thenApply(body -> Futures.parseBody(ForwardedReply.parser(), body));
         for (int pollCount = 0; !reply.isDone(); pollCount = getLeaderId().equals(leaderId) ? 0 : pollCount + 1) {
-            if (pollCount > POLLS_AFTER_LEADER_CHANGE) {
+            if (pollCount > ADMIN.pollsAfterLeaderChange()) {
                 throw new OperationFailedException(leaderId + " lost its leadership without answering");
             }
             reply.handle((_, _) -> true)
-                    .completeOnTimeout(false, POLL_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                    .completeOnTimeout(false, ADMIN.leaderPollPeriod().toNanos(), TimeUnit.NANOSECONDS)
                     .join();
         }
         return Futures.awaitResult(reply);

@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.controller.admin;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
+
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -31,10 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the pool. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
 public final class PoolRoutes {
-    /** How long the workers may need to find a new leader. Until then, missing capacity is not yet a refusal. */
-    private static final long RECONNECT_NANOS = 4_000_000_000L;
-
-    private static final long CAPACITY_RETRY_MILLIS = 100;
 
     private final StateWriter writer;
     private final ArtifactLookup store;
@@ -223,12 +222,13 @@ public final class PoolRoutes {
                     case ArtifactLookup.IncompleteException incomplete ->
                         lookUpAndCommit(request, change, incomplete.getRequiredDigests());
                     case ReserveCheck.CapacityException _
-                    when loop.getNanos() - termStartNanos < RECONNECT_NANOS ->
+                    when loop.getNanos() - termStartNanos
+                            < SESSIONS.workerConnectTimeout().toNanos() ->
                         CompletableFuture.completedFuture(true)
                                 .thenComposeAsync(
                                         _ -> commitPool(request, change, lookup),
                                         CompletableFuture.delayedExecutor(
-                                                CAPACITY_RETRY_MILLIS, TimeUnit.MILLISECONDS, loop));
+                                                ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);
                 });
     }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -19,7 +21,6 @@ import java.util.function.Supplier;
 
 /** The forced restore, which works without a leader. It blocks. */
 public final class RestoreRoute {
-    private static final long LOOKUP_TIMEOUT_SECONDS = 10;
 
     private final EpochOperations operations;
     private final Supplier<CompletableFuture<GatewayPoll>> gatewayPolls;
@@ -97,7 +98,7 @@ public final class RestoreRoute {
         Set<String> missing = new TreeSet<>(PoolChange.indexArtifacts(policy).keySet());
         try {
             missing.removeAll(store.findArtifacts(List.copyOf(missing))
-                    .orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .orTimeout(ADMIN.restoreLookupTimeout().toSeconds(), TimeUnit.SECONDS)
                     .join()
                     .keySet());
         } catch (CompletionException e) {

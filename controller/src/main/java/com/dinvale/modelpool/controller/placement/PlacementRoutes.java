@@ -143,7 +143,7 @@ final class PlacementRoutes {
                 .thenApply(policy -> Map.of("revision", policy.getRevision()));
     }
 
-    /** Runs inside the serialized change, so that concurrent drains cannot count on the same room. */
+    /** Runs inside the serialized change, so that concurrent drains cannot count on the same free capacity. */
     private Policy addCordon(Policy policy, String id) {
         Set<String> cordoned = new HashSet<>(policy.getCordonedWorkersList());
         if (!cordoned.add(id)) {

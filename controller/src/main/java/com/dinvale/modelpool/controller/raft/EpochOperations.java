@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
@@ -26,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class EpochOperations {
     /** Keeps revisions below 2^53, which JSON readers represent exactly. */
     private static final long MAX_EPOCH = 8191;
-
-    private static final Duration READY_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
     private final MemberSupervisor supervisor;
 
@@ -86,7 +85,7 @@ public final class EpochOperations {
     /** Gives members that have just started time to answer. */
     public void awaitMembers() {
         pollCondition(
-                MemberSupervisor.CALL_TIMEOUT,
+                RAFT.callTimeout(),
                 () -> selectMissingIds(getMembers(), supervisor.pollStatuses()).isEmpty());
     }
 
@@ -164,7 +163,7 @@ public final class EpochOperations {
         return supervisor.runExclusively(() -> {
             supervisor.getDirectory().addMembers(members);
             if (!pollCondition(
-                    MemberSupervisor.CALL_TIMEOUT,
+                    RAFT.callTimeout(),
                     () -> selectMissingIds(members, supervisor.pollStatuses()).isEmpty())) {
                 throw new ChangeRefusedException("every member must run before the change, and "
                         + selectMissingIds(members, supervisor.pollStatuses()) + " do not answer on their Raft ports");
@@ -213,7 +212,8 @@ public final class EpochOperations {
     }
 
     private GroupOrigin awaitEpoch(GroupOrigin origin) {
-        if (!pollCondition(READY_TIMEOUT, () -> supervisor.getNotReadyCause().isEmpty())) {
+        if (!pollCondition(
+                RAFT.epochTimeout(), () -> supervisor.getNotReadyCause().isEmpty())) {
             throw new OperationFailedException("epoch " + origin.getGroup().getEpoch()
                     + " is stored, but has not started: " + supervisor.getNotReadyCause());
         }
@@ -229,7 +229,7 @@ public final class EpochOperations {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 return false;
             }
-            LockSupport.parkNanos(POLL_PERIOD.toNanos());
+            LockSupport.parkNanos(RAFT.epochPollPeriod().toNanos());
         }
         return true;
     }

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.google.protobuf.ByteString;
@@ -29,10 +31,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Carries Ratis's messages over the {@link PeerNetwork}, which also serves while the Raft server is stopped. */
 final class LinkRpc implements RaftServerRpc {
-    /** A vote that takes longer is not counted. */
-    static final Duration VOTE_TIMEOUT = Duration.ofSeconds(1);
-
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(10);
 
     private final PeerNetwork network;
     private final String groupId;
@@ -64,9 +62,9 @@ final class LinkRpc implements RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         long startNanos = System.nanoTime();
         ByteBuffer reply =
-                sendRequest(PeerRequest.Kind.REQUEST_VOTE, request.getServerRequest(), request, VOTE_TIMEOUT);
-        if (System.nanoTime() - startNanos > VOTE_TIMEOUT.toNanos()) {
-            throw new IOException("the vote arrived after " + VOTE_TIMEOUT);
+                sendRequest(PeerRequest.Kind.REQUEST_VOTE, request.getServerRequest(), request, RAFT.voteTimeout());
+        if (System.nanoTime() - startNanos > RAFT.voteTimeout().toNanos()) {
+            throw new IOException("the vote arrived after " + RAFT.voteTimeout());
         }
         // Ratis discards a vote whose last entry shows an empty log. RecoveryRule has already decided who may vote, and
         // may need that vote to reach a majority.
@@ -77,21 +75,21 @@ final class LinkRpc implements RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return AppendEntriesReplyProto.parseFrom(
-                sendRequest(PeerRequest.Kind.APPEND_ENTRIES, request.getServerRequest(), request, TRANSFER_TIMEOUT));
+        return AppendEntriesReplyProto.parseFrom(sendRequest(
+                PeerRequest.Kind.APPEND_ENTRIES, request.getServerRequest(), request, RAFT.transferTimeout()));
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(
-                sendRequest(PeerRequest.Kind.INSTALL_SNAPSHOT, request.getServerRequest(), request, TRANSFER_TIMEOUT));
+        return InstallSnapshotReplyProto.parseFrom(sendRequest(
+                PeerRequest.Kind.INSTALL_SNAPSHOT, request.getServerRequest(), request, RAFT.transferTimeout()));
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         return StartLeaderElectionReplyProto.parseFrom(
-                sendRequest(PeerRequest.Kind.START_ELECTION, request.getServerRequest(), request, VOTE_TIMEOUT));
+                sendRequest(PeerRequest.Kind.START_ELECTION, request.getServerRequest(), request, RAFT.voteTimeout()));
     }
 
     private ByteBuffer sendRequest(

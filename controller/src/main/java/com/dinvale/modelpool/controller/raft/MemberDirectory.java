@@ -1,11 +1,12 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The addresses of the other controllers, and what they last said about themselves. Thread-safe. */
 final class MemberDirectory {
-    static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
     private final String selfId;
     private final Map<String, Address> configuredPeers;
@@ -77,7 +77,7 @@ final class MemberDirectory {
 
     /**
      * Asks every other controller, which thereby learns of {@code ownGroup}, and returns the answers by id. Blocks for at
-     * most {@link #POLL_TIMEOUT}.
+     * most {@code RAFT.pollTimeout()}.
      */
     Map<String, MemberStatus> pollStatuses(RaftGroupSpec ownGroup) {
         Map<String, MemberStatus> answers = new ConcurrentHashMap<>();
@@ -88,7 +88,7 @@ final class MemberDirectory {
                                 PeerRequest.newBuilder()
                                         .setKind(PeerRequest.Kind.GET_STATUS)
                                         .setBody(ownGroup.toByteString()),
-                                POLL_TIMEOUT)
+                                RAFT.pollTimeout())
                         .thenAccept(body -> {
                             MemberStatus status = Futures.parseBody(MemberStatus.parser(), body);
                             if (status.getId().equals(id)) {

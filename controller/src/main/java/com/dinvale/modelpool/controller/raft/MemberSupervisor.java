@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ControllerState;
@@ -12,7 +14,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -29,17 +30,9 @@ import org.slf4j.LoggerFactory;
  * epoch, and starts the server only when {@link RecoveryRule} allows it. Thread-safe.
  */
 public final class MemberSupervisor implements AutoCloseable {
-    static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     /** Of two concurrent bootstraps, every member picks the same one. */
     static final Comparator<RaftGroupSpec> GROUP_ORDER =
             Comparator.comparingLong(RaftGroupSpec::getEpoch).thenComparing(RaftGroupSpec::getGroupId);
-
-    private static final Duration WAITING_PERIOD = Duration.ofMillis(40);
-    private static final Duration RUNNING_PERIOD = Duration.ofMillis(400);
-    private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
-    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
-    /** Outlasts the calls with which a forced restore reads the logs. */
-    private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
 
@@ -93,9 +86,10 @@ public final class MemberSupervisor implements AutoCloseable {
                 } finally {
                     lock.unlock();
                 }
-                LockSupport.parkNanos(
-                        (member == null || getStatus().getLeaderLinkClosed() ? WAITING_PERIOD : RUNNING_PERIOD)
-                                .toNanos());
+                LockSupport.parkNanos((member == null || getStatus().getLeaderLinkClosed()
+                                ? RAFT.waitingPeriod()
+                                : RAFT.runningPeriod())
+                        .toNanos());
             }
         });
         network.setDisconnectListener(() -> LockSupport.unpark(thread));
@@ -167,11 +161,11 @@ public final class MemberSupervisor implements AutoCloseable {
         }
     }
 
-    /** Stops the Raft server until a new epoch begins, or {@link #SUSPENSION_TIMEOUT} has passed. */
+    /** Stops the Raft server until a new epoch begins, or {@code RAFT.suspensionTimeout()} has passed. */
     void suspendMember() {
         lock.lock();
         try {
-            suspensionEndNanos = System.nanoTime() + SUSPENSION_TIMEOUT.toNanos();
+            suspensionEndNanos = System.nanoTime() + RAFT.suspensionTimeout().toNanos();
             setWaitCause("a forced restore is under way");
             stopMember();
         } catch (IOException e) {
@@ -195,7 +189,7 @@ public final class MemberSupervisor implements AutoCloseable {
         RaftMember running = member;
         if (running != null && running.getState().message().hasSuccessor()) {
             // Gives the reply to the change of members time to leave.
-            LockSupport.parkNanos(RUNNING_PERIOD.toNanos());
+            LockSupport.parkNanos(RAFT.runningPeriod().toNanos());
             ControllerState sealed = running.getState().message();
             beginEpoch(GroupOrigin.newBuilder()
                     .setGroup(sealed.getSuccessor())
@@ -205,7 +199,7 @@ public final class MemberSupervisor implements AutoCloseable {
             waitCause = running.getFailure();
             LOG.error("restarting the Raft server: {}", waitCause);
             stopMember();
-            LockSupport.parkNanos(RESTART_DELAY.toNanos());
+            LockSupport.parkNanos(RAFT.restartDelay().toNanos());
         }
         if (announcedGroup.getEpoch() > stoppedStatus.getGroup().getEpoch()) {
             directory.addMembers(announcedGroup.getMembersList());
@@ -233,7 +227,7 @@ public final class MemberSupervisor implements AutoCloseable {
             if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER) {
                 startAfterBarrier(origin, statuses);
             } else if (decision.action() == RecoveryRule.Action.START
-                    && System.nanoTime() - pollNanos < MemberDirectory.POLL_TIMEOUT.toNanos()) {
+                    && System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos()) {
                 startMember(origin, -1);
             }
         }
@@ -313,8 +307,9 @@ public final class MemberSupervisor implements AutoCloseable {
     private void startAfterBarrier(GroupOrigin origin, Map<String, MemberStatus> statuses) throws IOException {
         RaftGroupSpec group = origin.getGroup();
         // With more than three members, a candidate outside the barrier's majority may hold a vote that this member has
-        // forgotten. It can add further votes only for VOTE_TIMEOUT, so a later barrier has seen that term.
-        if (group.getMembersCount() > 3 && System.nanoTime() - startNanos < LinkRpc.VOTE_TIMEOUT.toNanos()) {
+        // forgotten. It can add further votes only for voteTimeout, so a later barrier has seen that term.
+        if (group.getMembersCount() > 3
+                && System.nanoTime() - startNanos < RAFT.voteTimeout().toNanos()) {
             return;
         }
         MemberStatus leader = statuses.values().stream()
@@ -353,7 +348,7 @@ public final class MemberSupervisor implements AutoCloseable {
                         .build();
             }
             waitCause = "cannot start the Raft server: " + e;
-            LockSupport.parkNanos(RESTART_DELAY.toNanos());
+            LockSupport.parkNanos(RAFT.restartDelay().toNanos());
             throw e;
         }
         LOG.info(
@@ -367,11 +362,11 @@ public final class MemberSupervisor implements AutoCloseable {
         if (running.getAppliedIndex() >= barrierIndex || running.getAppliedIndex() != catchUpIndex) {
             catchUpIndex = running.getAppliedIndex();
             catchUpStartNanos = System.nanoTime();
-        } else if (System.nanoTime() - catchUpStartNanos > CATCH_UP_TIMEOUT.toNanos()
+        } else if (System.nanoTime() - catchUpStartNanos > RAFT.catchUpTimeout().toNanos()
                 && !running.getLeaderId().isEmpty()) {
             LOG.warn("no entries arrive after index {}; asking {} to step down", catchUpIndex, running.getLeaderId());
             // Leaves time for the election.
-            catchUpStartNanos = System.nanoTime() + 3 * CATCH_UP_TIMEOUT.toNanos();
+            catchUpStartNanos = System.nanoTime() + 3 * RAFT.catchUpTimeout().toNanos();
             sendCall(running.getLeaderId(), PeerRequest.Kind.STEP_DOWN, running.getGroup());
         }
     }
@@ -387,7 +382,7 @@ public final class MemberSupervisor implements AutoCloseable {
 
     ByteString sendCall(String peerId, PeerRequest.Kind kind, RaftGroupSpec group) {
         return Futures.awaitResult(network.sendCall(
-                peerId, PeerRequest.newBuilder().setKind(kind).setGroupId(group.getGroupId()), CALL_TIMEOUT));
+                peerId, PeerRequest.newBuilder().setKind(kind).setGroupId(group.getGroupId()), RAFT.callTimeout()));
     }
 
     private void setWaitCause(String cause) {

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -32,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class PeerNetwork implements AutoCloseable {
     private static final LinkProtocol<PeerRequest, PeerReply> PROTOCOL = new LinkProtocol<>(
             7, PeerRequest.parser(), PeerReply.parser(), Set.of(NodeRole.CONTROLLER), NodeRole.CONTROLLER);
-    private static final int MAX_PENDING_CALLS = 4096;
-    /** After a partition, a new connection is quicker than TCP's retransmission backoff. */
-    private static final long REDIAL_SILENCE_NANOS = 3_000_000_000L;
 
     private final NodeLoop loop = new NodeLoop("peers");
     private final Transport transport;
@@ -86,7 +85,7 @@ public final class PeerNetwork implements AutoCloseable {
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
         loop.execute(() -> {
             Peer peer = peers.get(peerId);
-            if (peer == null || peer.link == null || peer.pendingCalls.size() >= MAX_PENDING_CALLS) {
+            if (peer == null || peer.link == null || peer.pendingCalls.size() >= RAFT.maxPendingCalls()) {
                 reply.completeExceptionally(new NotSentException("controller " + peerId + " is unreachable"));
                 return;
             }
@@ -124,7 +123,8 @@ public final class PeerNetwork implements AutoCloseable {
                 reply.completeExceptionally(
                         new OperationFailedException("controller " + id + " did not answer in time"));
             }
-            if (link != null && loop.getNanos() - lastReplyNanos > REDIAL_SILENCE_NANOS) {
+            if (link != null
+                    && loop.getNanos() - lastReplyNanos > RAFT.redialSilence().toNanos()) {
                 link.close();
             }
         }

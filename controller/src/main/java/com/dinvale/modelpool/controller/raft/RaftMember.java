@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
+
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
@@ -43,11 +45,6 @@ import org.jspecify.annotations.Nullable;
 /** A running Ratis server. Thread-safe. */
 public final class RaftMember implements AutoCloseable {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("16MB");
-
-    /** A follower starts an election after one to two times this; the leader sends a heartbeat every half of it. */
-    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
-
-    private static final int ENTRIES_PER_SNAPSHOT = 256;
 
     private final String id;
     private final RaftGroupSpec group;
@@ -95,13 +92,14 @@ public final class RaftMember implements AutoCloseable {
         RaftServerConfigKeys.setStorageDir(
                 properties, List.of(storage.getRaftDirectory().toFile()));
 
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertDuration(ELECTION_TIMEOUT));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertDuration(ELECTION_TIMEOUT.multipliedBy(2)));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertDuration(RAFT.electionTimeout()));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(
+                properties, convertDuration(RAFT.electionTimeout().multipliedBy(2)));
         // Pre-votes keep a member that has just started from deposing a live leader.
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, convertDuration(Duration.ofMillis(100)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, convertDuration(Duration.ofMillis(400)));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, convertDuration(ELECTION_TIMEOUT.multipliedBy(2)));
+                properties, convertDuration(RAFT.electionTimeout().multipliedBy(2)));
         // By default, a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(3650)));
 
@@ -116,7 +114,7 @@ public final class RaftMember implements AutoCloseable {
                 properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
 
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, RAFT.entriesPerSnapshot());
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
@@ -246,7 +244,7 @@ public final class RaftMember implements AutoCloseable {
         return network.sendCall(
                         member.getId(),
                         PeerRequest.newBuilder().setKind(PeerRequest.Kind.GET_STATUS),
-                        ELECTION_TIMEOUT.multipliedBy(2))
+                        RAFT.electionTimeout().multipliedBy(2))
                 .thenApply(body -> Futures.parseBody(MemberStatus.parser(), body))
                 .thenApply(status -> status.getId().equals(member.getId())
                         && RecoveryRule.holdsGroup(status, group)
@@ -277,7 +275,7 @@ public final class RaftMember implements AutoCloseable {
                     division.getMemberId().getGroupId(),
                     callIds.incrementAndGet(),
                     successorId == null ? null : RaftPeerId.valueOf(successorId),
-                    ELECTION_TIMEOUT.toMillis()));
+                    RAFT.electionTimeout().toMillis()));
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
