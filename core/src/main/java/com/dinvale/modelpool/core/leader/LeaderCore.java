@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
  */
 public final class LeaderCore implements AutoCloseable {
     /** Workers that start together share one message and one log entry. */
-    private static final long ROSTER_PERIOD_NANOS = 100_000_000;
+    private static final long DIRECTORY_PERIOD_NANOS = 100_000_000;
     /** Gateways forget a list of blocked models after three of these periods. */
     private static final long REPEAT_PERIOD_NANOS = 1_000_000_000;
     /** Bounds the state where every restart brings a new worker id. */
@@ -30,7 +30,7 @@ public final class LeaderCore implements AutoCloseable {
     private final LeaderHost host;
     private final Planner planner;
     private final Tracker tracker;
-    private final WorkerRoster roster;
+    private final WorkerRegistry registry;
     private final Set<String> gatewayIds = new LinkedHashSet<>();
     private final List<Scheduler.Timer> timers;
     private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
@@ -47,12 +47,12 @@ public final class LeaderCore implements AutoCloseable {
         planner = new Planner(scheduler, term, host::sendAssignment);
         planner.applyPolicy(policy);
         tracker = new Tracker(scheduler, random);
-        roster = new WorkerRoster(knownWorkers);
+        registry = new WorkerRegistry(knownWorkers);
         timers = List.of(
                 scheduler.scheduleRepeating(Planner.ROUND_NANOS, () -> host.runRound(this::runRound)),
-                scheduler.scheduleRepeating(ROSTER_PERIOD_NANOS, this::publishRoster),
+                scheduler.scheduleRepeating(DIRECTORY_PERIOD_NANOS, this::publishDirectory),
                 scheduler.scheduleRepeating(REPEAT_PERIOD_NANOS, this::runMaintenance),
-                scheduler.schedule(LOST_WORKER_RETENTION_NANOS, roster::removeAbsentWorkers));
+                scheduler.schedule(LOST_WORKER_RETENTION_NANOS, registry::removeAbsentWorkers));
     }
 
     public Planner getPlanner() {
@@ -68,11 +68,11 @@ public final class LeaderCore implements AutoCloseable {
     public void onSessionOpened(NodeHello hello) {
         String id = hello.getNodeId();
         if (hello.hasWorker()) {
-            roster.addWorker(hello);
+            registry.addWorker(hello);
             tracker.addWorker(
                     id,
                     hello.getWorker().getArtifactAddress(),
-                    planner.onWorkerConnected(id, hello.getWorker())::isResponsive,
+                    planner.getWorkers().connectWorker(id, hello.getWorker())::isResponsive,
                     reply -> host.sendMessage(
                             id, ControllerMessage.newBuilder().setTracker(reply).build()));
         } else {
@@ -80,7 +80,7 @@ public final class LeaderCore implements AutoCloseable {
             host.sendMessage(
                     id,
                     ControllerMessage.newBuilder()
-                            .setWorkerDirectory(roster.createDirectory())
+                            .setWorkerDirectory(registry.createDirectory())
                             .build());
         }
     }
@@ -90,7 +90,7 @@ public final class LeaderCore implements AutoCloseable {
         if (message.hasDemandReport()) {
             planner.onDemandReport(nodeId, message.getDemandReport());
         } else {
-            planner.onWorkerMessage(nodeId, message);
+            planner.getWorkers().applyMessage(nodeId, message);
         }
         if (message.hasTracker()) {
             tracker.onRequest(nodeId, message.getTracker());
@@ -100,15 +100,15 @@ public final class LeaderCore implements AutoCloseable {
     public void onSessionClosed(String nodeId) {
         gatewayIds.remove(nodeId);
         tracker.removeWorker(nodeId);
-        planner.onWorkerDisconnected(nodeId);
+        planner.getWorkers().disconnectWorker(nodeId);
     }
 
     /** Forgets a lost worker. Its session is closed too, so that it says hello again if it returns. */
     public void removeWorker(String workerId) {
         host.closeSession(workerId);
         tracker.removeWorker(workerId);
-        planner.removeWorker(workerId);
-        roster.removeWorker(workerId);
+        planner.getWorkers().removeWorker(workerId);
+        registry.removeWorker(workerId);
     }
 
     private void runRound() {
@@ -131,8 +131,8 @@ public final class LeaderCore implements AutoCloseable {
         sendToGateways(ControllerMessage.newBuilder().setBlockedModels(blockedModels));
     }
 
-    private void publishRoster() {
-        WorkerDirectory changes = roster.takeChanges();
+    private void publishDirectory() {
+        WorkerDirectory changes = registry.takeChanges();
         if (changes != null) {
             sendToGateways(ControllerMessage.newBuilder().setWorkerDirectory(changes));
             host.commitWorkerChanges(changes);

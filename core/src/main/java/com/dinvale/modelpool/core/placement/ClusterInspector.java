@@ -9,8 +9,8 @@ import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
@@ -124,7 +124,7 @@ public final class ClusterInspector {
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             String workerState = worker.isResponsive()
-                    ? (worker.isLeaving() ? "cordoned" : "live")
+                    ? (worker.isDraining() ? "cordoned" : "live")
                     : (worker.isLost() ? "lost" : "suspect");
             liveSlots += workerState.equals("live") ? worker.getSpec().getSlotCount() : 0;
             workers.merge(workerState, 1, Integer::sum);
@@ -147,7 +147,7 @@ public final class ClusterInspector {
     }
 
     private boolean needsAttention(ModelState model) {
-        return model.getObstacle(Purpose.ROLLOUT) == Obstacle.NO_CAPACITY
+        return model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY
                 || model.getRollout().getPhase() == Rollout.Phase.HALTED
                 || model.isFailingToLoad(state.getNanos())
                 || state.findHeldCanary(model.getName()) != null
@@ -156,7 +156,7 @@ public final class ClusterInspector {
 
     private ModelView describeModel(ModelState model, boolean withSamples) {
         PrefetchPlan.Readiness readiness =
-                prefetchPlan.readinessByModel().getOrDefault(model, new PrefetchPlan.Readiness(0, 0, 0, 0));
+                prefetchPlan.readinessByModel().getOrDefault(model, PrefetchPlan.Readiness.NONE);
         return new ModelDescriber(state, model)
                 .describeModel(
                         new ModelView.Surge(

@@ -10,7 +10,7 @@ import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.DigestStatistics;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
@@ -111,7 +111,7 @@ final class ModelDescriber {
 
     private int countDesired() {
         SlotEstimate slots = model.getSlots();
-        double count = countReplicas(replica -> !replica.isStandby() && !state.isLeaving(replica));
+        double count = countReplicas(replica -> !replica.isStandby() && !state.mustMigrate(replica));
         if (slots.isBelowTarget()) {
             count = slots.getRequiredSlots() * (slots.getSuppliedSlots() > 0 ? count / slots.getSuppliedSlots() : 1);
         }
@@ -120,14 +120,14 @@ final class ModelDescriber {
 
     private ModelView.DigestState describeDigest(String digest) {
         DigestStatistics statistics = model.getStatistics(digest);
-        List<Double> latencies = statistics.getLatencies().computeMillis(DoubleStream.of(0.5, 0.99));
+        List<Double> latencies = statistics.latencies().computeMillis(DoubleStream.of(0.5, 0.99));
         return new ModelView.DigestState(
                 digest,
                 countReplicas(replica -> replica.getDigest().equals(digest) && replica.isServing()),
                 countReplicas(replica -> replica.getDigest().equals(digest) && !replica.isReady()),
-                statistics.getResultCount(),
-                statistics.getFailureCount(),
-                statistics.getInvalidCount(),
+                statistics.resultCount(),
+                statistics.failureCount(),
+                statistics.invalidCount(),
                 latencies.isEmpty() ? null : latencies.getFirst(),
                 latencies.isEmpty() ? null : latencies.getLast());
     }
@@ -148,7 +148,7 @@ final class ModelDescriber {
         Rollout rollout = model.getRollout();
         String phase = EventLog.formatKeyword(rollout.getPhase());
         String reason = rollout.getHaltReason();
-        boolean blocked = model.getObstacle(Purpose.ROLLOUT) == Obstacle.NO_CAPACITY;
+        boolean blocked = model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY;
         PlacementEvent failure = model.findLastFailure();
         if (!model.hasTarget()) {
             phase = "failed";
@@ -162,8 +162,8 @@ final class ModelDescriber {
         } else if (blocked && reason.isEmpty()) {
             reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
         } else if (rollout.getPhase() == Rollout.Phase.LOADING && replicas.ready() + replicas.loading() == 0) {
-            blocked =
-                    Stream.of(Purpose.values()).anyMatch(purpose -> model.getObstacle(purpose) == Obstacle.NO_CAPACITY);
+            blocked = Stream.of(Purpose.values())
+                    .anyMatch(purpose -> model.getPendingCause(purpose) == PendingCause.NO_CAPACITY);
             reason = blocked ? "no worker has room for a replica" : "";
             phase = replicas.desired() == 0 ? "unloaded" : phase;
         }
@@ -183,7 +183,7 @@ final class ModelDescriber {
             return null;
         }
         Rollout rollout = canary.getRollout();
-        boolean blocked = canary.getObstacle(Purpose.DEMAND) == Obstacle.NO_CAPACITY
+        boolean blocked = canary.getPendingCause(Purpose.DEMAND) == PendingCause.NO_CAPACITY
                 && state.getReplicas(canary).isEmpty();
         return new ModelView.Canary(
                 rollout.getVersion().getDigest(),
@@ -194,7 +194,8 @@ final class ModelDescriber {
     }
 
     private Limit findLimit(ModelView.Traffic traffic, ModelView.Replicas replicas) {
-        boolean failing = model.isFailingToLoad(nowNanos) || model.getObstacle(Purpose.DEMAND) == Obstacle.FAILING;
+        boolean failing =
+                model.isFailingToLoad(nowNanos) || model.getPendingCause(Purpose.DEMAND) == PendingCause.FAILING;
         if (!model.hasTarget()) {
             return new Limit("no_digest", "no digest is approved, so every request is refused with NO_CAPACITY");
         }
@@ -238,6 +239,8 @@ final class ModelDescriber {
                         shortfall,
                         traffic.requiredSlots(),
                         traffic.suppliedSlots(),
-                        model.getObstacle(Purpose.DEMAND) == Obstacle.NO_CAPACITY ? "; no other worker has room" : ""));
+                        model.getPendingCause(Purpose.DEMAND) == PendingCause.NO_CAPACITY
+                                ? "; no other worker has room"
+                                : ""));
     }
 }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
@@ -10,11 +11,10 @@ import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelDemand;
-import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
-import com.dinvale.modelpool.core.placement.rules.ColdStarts;
+import com.dinvale.modelpool.core.placement.rules.ColdStartRules;
 import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
@@ -27,8 +27,8 @@ import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.ModelTracker;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
@@ -45,13 +45,11 @@ import org.jspecify.annotations.Nullable;
  * when each runs. The owner calls {@link #planRound} every {@link #ROUND_NANOS}. Confined to the scheduler's thread.
  */
 public final class Planner {
-    public static final long ROUND_NANOS = LOADS.roundNanos();
+    public static final long ROUND_NANOS = WORK.roundNanos();
     /** A model is planned in every round for this long after a change, and the pool is not settled. */
-    private static final long SETTLE_NANOS = 2 * LIVENESS.handoverNanos();
+    private static final long SETTLE_NANOS = 2 * LIVENESS.propagationNanos();
     /** Standby replicas, and each model that has not changed, are planned once in this many rounds. */
-    private static final long ROUNDS_PER_PASS = LOADS.retryNanos() / ROUND_NANOS;
-    /** Prefetches are planned in at most one part in this many of the time. */
-    private static final int PREFETCH_DUTY_DIVISOR = 10;
+    private static final long ROUNDS_PER_PASS = WORK.retryNanos() / ROUND_NANOS;
 
     private final PauseAwareClock livenessClock;
     private final ClusterState state;
@@ -95,17 +93,9 @@ public final class Planner {
         writer.applyPolicy(policy);
     }
 
-    public WorkerState onWorkerConnected(String workerId, WorkerSpec spec) {
-        return workers.connectWorker(workerId, spec);
-    }
-
-    public void onWorkerDisconnected(String workerId) {
-        workers.disconnectWorker(workerId);
-    }
-
-    /** Receives every message of a connected worker, heartbeats included. */
-    public void onWorkerMessage(String workerId, NodeMessage message) {
-        workers.applyMessage(workerId, message);
+    /** Returns the receiver of the workers' sessions and messages. */
+    public WorkerTracker getWorkers() {
+        return workers;
     }
 
     public void onDemandReport(String gatewayId, DemandReport report) {
@@ -121,16 +111,11 @@ public final class Planner {
                 0);
     }
 
-    /** Forgets a worker, unless it is live. */
-    public void removeWorker(String workerId) {
-        workers.removeWorker(workerId);
-    }
-
     /** Returns the workers that can take replicas. */
     public List<WorkerSpec> getLiveWorkers() {
         return state.getOccupancies().stream()
                 .map(Occupancy::getWorker)
-                .filter(worker -> !worker.isLost() && !worker.isLeaving())
+                .filter(worker -> !worker.isLost() && !worker.isDraining())
                 .map(WorkerState::getSpec)
                 .toList();
     }
@@ -142,7 +127,7 @@ public final class Planner {
 
     /** Returns the models whose requests the gateways should refuse. */
     public BlockedModels listBlockedModels() {
-        return ColdStarts.listBlockedModels(state);
+        return ColdStartRules.listBlockedModels(state);
     }
 
     public void planRound() {
@@ -150,7 +135,7 @@ public final class Planner {
         long termNanos = livenessClock.getNanos() - startNanos;
         lastDiscoveryNanos = discovering ? state.getNanos() : lastDiscoveryNanos;
         discovering = discovering && !isDiscoveryComplete(termNanos);
-        // Late workers must not hold up an acknowledged change. Surplus loads are cancelled when they report.
+        // Late workers must not delay an acknowledged change. Surplus loads are cancelled when they report.
         if (discovering && termNanos < LIVENESS.discoveryNanos()) {
             return;
         }
@@ -164,9 +149,9 @@ public final class Planner {
             }
         }
         planDemand(dueModels);
-        if (!discovering && state.getRoundCount() % ROUNDS_PER_PASS == 0) {
+        if (!discovering && state.getRound().index() % ROUNDS_PER_PASS == 0) {
             planStandby();
-        } else if (!discovering && state.getNanos() - nextPrefetchNanos >= 0) {
+        } else if (!discovering && state.getRemainingLoadCount() > 0 && state.getNanos() - nextPrefetchNanos >= 0) {
             planPrefetches();
         }
         writer.finishRound();
@@ -188,14 +173,14 @@ public final class Planner {
     private List<ModelState> selectDueModels() {
         long nowNanos = state.getNanos();
         List<ModelState> due = new ArrayList<>();
-        int index = state.getRoundCount();
+        int index = state.getRound().index();
         for (ModelState model : state.getModels()) {
             models.updateDemand(model);
             if (index++ % ROUNDS_PER_PASS == 0
-                    || state.getRoundCount() == 1
+                    || state.getRound().index() == 1
                     || nowNanos - model.getChangedNanos() < SETTLE_NANOS
                     || model.getRollout().isReplacing()
-                    || model.getObstacle(Purpose.RESERVE) == Obstacle.DEFERRED
+                    || model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
                     || DemandRules.canGrow(model, nowNanos)) {
                 due.add(model);
             }
@@ -218,7 +203,7 @@ public final class Planner {
             writer.applyActions(DemandRules.scaleOut(state, model));
             models.updateSupply(model);
         }
-        writer.applyActions(ColdStarts.limitQueue(state, growing));
+        writer.applyActions(ColdStartRules.limitQueue(state, growing));
     }
 
     private void planPrefetches() {
@@ -232,7 +217,8 @@ public final class Planner {
         if (finished != null) {
             prefetchPlan = finished;
             prefetchPass = null;
-            nextPrefetchNanos = beginNanos + Math.max(LOADS.retryNanos(), PREFETCH_DUTY_DIVISOR * prefetchPassNanos);
+            nextPrefetchNanos =
+                    beginNanos + Math.max(WORK.retryNanos(), WORK.prefetchPauseFactor() * prefetchPassNanos);
             prefetchPassNanos = 0;
         }
     }
@@ -272,9 +258,9 @@ public final class Planner {
     }
 
     private static boolean hasPlannedLoad(ModelState model) {
-        return (model.getRollout().isReplacing() && model.getObstacle(Purpose.ROLLOUT) != Obstacle.NO_CAPACITY)
+        return (model.getRollout().isReplacing() && model.getPendingCause(Purpose.ROLLOUT) != PendingCause.NO_CAPACITY)
                 || Stream.of(Purpose.RESERVE, Purpose.DEMAND)
-                        .map(model::getObstacle)
-                        .anyMatch(obstacle -> obstacle == Obstacle.DEFERRED || obstacle == Obstacle.FAILING);
+                        .map(model::getPendingCause)
+                        .anyMatch(cause -> cause == PendingCause.DEFERRED || cause == PendingCause.FAILING);
     }
 }

@@ -79,7 +79,7 @@ class ColdStartTest {
     }
 
     @Test
-    void modelWithoutRoomIsRefusedUntilAWorkerJoins() {
+    void modelWithoutCapacityIsRefusedUntilAWorkerJoins() {
         startPool(1, 1, createModel("pinned").setReserveReplicas(1), createModel("cold"));
 
         Reply first = sendRequest("cold");
@@ -110,7 +110,7 @@ class ColdStartTest {
     }
 
     @Test
-    void brokenArtifactIsNotReportedAsMissingRoom() {
+    void brokenArtifactIsNotReportedAsMissingCapacity() {
         startPool(1, 3, createModel("cold"));
         pool.unloadableDigests.add("cold.0");
 
@@ -137,7 +137,7 @@ class ColdStartTest {
         assertThat(sendRequest("model-0").status()).isEqualTo("OK");
     }
 
-    /** The first case lacks room for the loads, and the second also the CPU time to start them. */
+    /** The first case lacks capacity for the loads, and the second also the CPU time to start them. */
     @ParameterizedTest
     @ValueSource(doubles = {40, 5})
     void requestsBeyondThePoolsCapacityAreServedOrRefusedAtOnce(double startRate) {

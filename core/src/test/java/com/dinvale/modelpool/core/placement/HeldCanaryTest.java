@@ -37,7 +37,7 @@ class HeldCanaryTest {
     private void advanceWithReserve(int seconds) {
         for (int step = 0; step < 20 * seconds; step++) {
             pool.advanceSeconds(0.05);
-            assertThat(pool.isReserveWhole(MODEL)).isTrue();
+            assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
         }
     }
 

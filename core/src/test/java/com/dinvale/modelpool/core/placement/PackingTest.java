@@ -50,7 +50,7 @@ class PackingTest {
     }
 
     @Test
-    void reserveAvoidsWorkersWithBusyNeighbours() {
+    void reserveAvoidsWorkersWithBusyReplicas() {
         addGroup(20, 2, createModel("busy", 0, 10).setMaxReplicas(10), createModel("idle", 0, 10));
         pool.ratesByModel.put("busy", 180.0);
         pool.advanceSeconds(5);
@@ -71,6 +71,15 @@ class PackingTest {
         addGroup(0, 8, createCritical("second", 1));
 
         assertThat(pool.workersById.values()).allMatch(worker -> worker.getSharedSlots() == 1);
+    }
+
+    @Test
+    void criticalReserveTakesALastSharedSlotBeforeAnotherModelsShare() {
+        addGroup(1, 8, createModel("shared", 1.5, 1));
+        addGroup(1, 8, createCritical("first", 1));
+        addGroup(0, 8, createCritical("second", 1));
+
+        assertThat(pool.sumReservedSlots("shared")).isEqualTo(1.5);
     }
 
     @Test
@@ -132,7 +141,7 @@ class PackingTest {
     }
 
     @Test
-    void promotionsOfStandbyReplicasReachTheWorkersInTurn() {
+    void promotionsOfStandbyReplicasReachTheWorkersGradually() {
         addGroup(100, 3, createModel("model", 0, 0).setStandbyReplicas(100));
         pool.ratesByModel.put("model", 2000.0);
         pool.advanceSeconds(0.3);

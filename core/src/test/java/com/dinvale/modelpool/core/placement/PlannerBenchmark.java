@@ -11,7 +11,7 @@ import java.util.Locale;
 
 /**
  * Times planning rounds in real time while a simulated pool starts, surges, loses a tenth of its workers, rolls out a
- * digest and changes its leader. Arguments: the scale (10 is 4,000 workers), the number of small models, and their
+ * digest and changes its leader. The leader's clock advances during a round, as its limit on a round's time needs. Arguments: the scale (10 is 4,000 workers), the number of small models, and their
  * pinned replicas.
  */
 final class PlannerBenchmark {
@@ -30,7 +30,7 @@ final class PlannerBenchmark {
                 .setStandbyReplicas(pinnedCount == 0 ? 0 : 15));
         SimulatedPool pool = ledger.pool;
         PlannerBenchmark benchmark = new PlannerBenchmark();
-        pool.roundRunner = benchmark::timeRound;
+        pool.roundRunner = round -> benchmark.timeRound(pool, round);
         benchmark.timePhase("start", pool, 0, () -> ledger.start(500, pinnedCount == 0 ? 1.5 : 1.1));
         benchmark.timePhase("steady", pool, 10, () -> {});
         benchmark.timePhase("surge", pool, 8, () -> pool.ratesByModel.put(INVOICE, 6000 * scale));
@@ -45,10 +45,14 @@ final class PlannerBenchmark {
         benchmark.timePhase("leader", pool, 8, () -> pool.replaceLeader(2));
     }
 
-    private void timeRound(Runnable round) {
+    private void timeRound(SimulatedPool pool, Runnable round) {
         long startCpuNanos = threads.getCurrentThreadCpuTime();
         long startNanos = System.nanoTime();
+        long offsetNanos = Math.max(pool.scheduler.getNanos(), pool.minLeaderNanos.getAsLong()) - startNanos;
+        pool.minLeaderNanos = () -> System.nanoTime() + offsetNanos;
         round.run();
+        long endNanos = pool.minLeaderNanos.getAsLong();
+        pool.minLeaderNanos = () -> endNanos;
         roundNanos.add(System.nanoTime() - startNanos);
         maxCpuNanos = Math.max(maxCpuNanos, threads.getCurrentThreadCpuTime() - startCpuNanos);
     }

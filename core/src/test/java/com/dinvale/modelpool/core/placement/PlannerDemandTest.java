@@ -122,7 +122,7 @@ class PlannerDemandTest {
     }
 
     @Test
-    void workersOfOneMachineStartTheirLoadsInTurn() {
+    void workersOfOneMachineStartTheirLoadsGradually() {
         pool.addWorkers(
                 100,
                 SimulatedPool.createSpec(2, 3072, 3).toBuilder()
@@ -185,6 +185,30 @@ class PlannerDemandTest {
     }
 
     @Test
+    void refusalsWithinOneSecondAddNoReplica() {
+        startPool(40, 3, createModel("model", Priority.STANDARD).setQuotaRate(100));
+        pool.ratesByModel.put("model", 200.0);
+        pool.advanceSeconds(20);
+        int loadCount = pool.loadCount;
+
+        reportDemand(ModelDemand.newBuilder().setModel("model").setCapacityRefusalCount(50));
+        pool.advanceSeconds(5);
+
+        assertThat(pool.loadCount).isEqualTo(loadCount);
+    }
+
+    @Test
+    void replicaServesForTwiceItsLoadTimeBeforeDemandDisplacesIt() {
+        pool.loadNanos = 10_000_000_000L;
+        startPool(2, 1, createModel("bulk", Priority.BULK), createModel("standard", Priority.STANDARD));
+        pool.ratesByModel.put("bulk", 30.0);
+        pool.advanceSeconds(11);
+        pool.ratesByModel.put("standard", 30.0);
+
+        assertThat(pool.advanceUntil(() -> pool.evictionCount > 0)).isBetween(19.0, 21.0);
+    }
+
+    @Test
     void higherPriorityDisplacesLowerButNotTheReverse() {
         startPool(10, 1, createModel("bulk", Priority.BULK), createModel("standard", Priority.STANDARD));
         pool.ratesByModel.put("bulk", 200.0);
@@ -202,7 +226,7 @@ class PlannerDemandTest {
                 .allMatch(event -> event.model().equals("bulk"));
     }
 
-    /** Twice as many equally busy models as places must not evict one another in turn. */
+    /** Twice as many equally busy models as the workers can hold must not evict one another in turn. */
     @Test
     void oversubscriptionKeepsTheMinimumResidency() {
         List<String> names =

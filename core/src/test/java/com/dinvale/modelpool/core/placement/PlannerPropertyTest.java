@@ -24,7 +24,7 @@ class PlannerPropertyTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void convergesToWholeReservesAndThenChangesNothing(long seed) {
+    void convergesToSatisfiedReservesAndThenChangesNothing(long seed) {
         SimulatedPool pool = new SimulatedPool(seed * 7919 + 1);
         Random random = pool.random;
         int workerCount = random.nextInt(4, 25);
@@ -44,7 +44,7 @@ class PlannerPropertyTest {
         for (ModelPolicy model : pool.policy.getPolicy().getModelsList()) {
             String name = model.getName();
             ModelView view = pool.describeModel(name);
-            assertThat(pool.isReserveWhole(name))
+            assertThat(pool.isReserveSatisfied(name))
                     .as("seed %d: %s in %s", seed, name, pool.formatLayout())
                     .isTrue();
             assertThat(pool.sumReservedSlots(name))
@@ -69,7 +69,7 @@ class PlannerPropertyTest {
                 .allMatch(message -> message.contains("terminating") || message.contains("approve"));
     }
 
-    /** The reserves take at most about half of the slots, places and memory. */
+    /** The reserves take at most about half of the slots, replica limits and memory. */
     private static List<String> addModels(SimulatedPool pool, int workerCount, int slotCount) {
         Random random = pool.random;
         List<ModelPolicy.Builder> models = new ArrayList<>();

@@ -41,6 +41,18 @@ class PlannerReserveTest {
     }
 
     @Test
+    void reducedExclusiveSlotsStayEvenlySpread() {
+        startPool(3, createCritical(6, 3));
+
+        pool.updateModel("critical", model -> model.setReserveSlots(4));
+        pool.waitUntilSettled();
+
+        assertThat(pool.listPinned("critical"))
+                .extracting(ReplicaStatus::getExclusiveSlots)
+                .containsExactlyInAnyOrder(2, 1, 1);
+    }
+
+    @Test
     void givesALostShareToOneOtherReplica() {
         startPool(20, pool.createModel("shared", Priority.STANDARD, 256, 20, 5, 20));
 
@@ -152,7 +164,7 @@ class PlannerReserveTest {
     void workerIsListedOnlyOnceItHasReported() {
         startPool(2, createCritical(1, 1));
 
-        pool.planner.onWorkerConnected("silent", SPEC);
+        pool.planner.getWorkers().connectWorker("silent", SPEC);
 
         assertThat(pool.planner.createInspector().listWorkers())
                 .extracting(ClusterInspector.WorkerView::id)
@@ -160,7 +172,7 @@ class PlannerReserveTest {
     }
 
     @Test
-    void workersThatKeepJoiningDoNotHoldUpAnAcknowledgedReserve() {
+    void workersThatKeepJoiningDoNotDelayAnAcknowledgedReserve() {
         startPool(2, createCritical(0, 0));
         pool.replaceLeader(0.1);
         pool.scheduler.scheduleRepeating(350_000_000, () -> pool.addWorkers(1, SPEC));
@@ -192,12 +204,12 @@ class PlannerReserveTest {
         pool.listHolders("critical").getFirst().kill();
         pool.waitUntilSettled();
 
-        assertThat(pool.isReserveWhole("critical")).isTrue();
+        assertThat(pool.isReserveSatisfied("critical")).isTrue();
         assertThat(pool.sumReservedSlots("shared")).isEqualTo(2);
     }
 
     @Test
-    void movesScatteredPinnedReplicasToMakeRoomForALargeOne() {
+    void movesScatteredPinnedReplicasToFreeCapacityForALargeOne() {
         startPool(
                 6,
                 IntStream.range(0, 6)
@@ -207,8 +219,8 @@ class PlannerReserveTest {
         pool.addModels(pool.createModel("large", Priority.BULK, 3000, 100, 2, 2));
 
         assertThat(pool.advanceUntil(() -> {
-                    assertThat(IntStream.range(0, 6)).allMatch(index -> pool.isReserveWhole("small-" + index));
-                    return pool.isReserveWhole("large");
+                    assertThat(IntStream.range(0, 6)).allMatch(index -> pool.isReserveSatisfied("small-" + index));
+                    return pool.isReserveSatisfied("large");
                 }))
                 .isLessThan(15);
     }
@@ -243,7 +255,7 @@ class PlannerReserveTest {
         terminating.core.startTermination();
 
         assertThat(pool.advanceUntil(() -> {
-                    assertThat(pool.isReserveWhole("critical")).isTrue();
+                    assertThat(pool.isReserveSatisfied("critical")).isTrue();
                     assertThat(pool.listReady("on-demand")).isNotEmpty();
                     return cordoned.core.isEmpty() && terminating.core.isEmpty();
                 }))
@@ -273,7 +285,7 @@ class PlannerReserveTest {
 
         pool.addWorkers(4, SPEC);
 
-        assertThat(pool.advanceUntil(() -> pool.isReserveWhole("critical"))).isLessThan(5);
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied("critical"))).isLessThan(5);
     }
 
     @Test
@@ -289,6 +301,6 @@ class PlannerReserveTest {
         assertThat(pool.planner.isSettled()).isFalse();
 
         pool.unloadableDigests.clear();
-        assertThat(pool.advanceUntil(() -> pool.isReserveWhole("critical"))).isLessThan(20);
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied("critical"))).isLessThan(20);
     }
 }

@@ -24,7 +24,7 @@ class PlannerRolloutTest {
     /** Advances until {@code digest} has no replica, checking on the way that the model stays served. */
     private double advanceUntilGone(String digest) {
         return pool.advanceUntil(() -> {
-            assertThat(pool.isReserveWhole(MODEL)).isTrue();
+            assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
             assertThat(pool.listReady(MODEL)).isNotEmpty();
             return pool.countReady(MODEL, digest) == 0 && pool.planner.isSettled();
         });
@@ -46,7 +46,7 @@ class PlannerRolloutTest {
         "4, STANDARD, 2048, 0, 0",
         "40, CRITICAL, 512, 16, 16"
     })
-    void replacesEveryReplicaWithTheReserveWhole(
+    void replacesEveryReplicaWithTheReserveSatisfied(
             int workerCount, Priority priority, long mebibytes, double slots, int replicas) {
         startPool(workerCount, priority, mebibytes, slots, replicas);
 
@@ -75,7 +75,7 @@ class PlannerRolloutTest {
 
         pool.listHolders(MODEL).getFirst().kill();
         pool.waitUntilSettled();
-        assertThat(pool.isReserveWhole(MODEL)).isTrue();
+        assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
         assertThat(pool.countReady(MODEL, "model.1")).isZero();
     }
 

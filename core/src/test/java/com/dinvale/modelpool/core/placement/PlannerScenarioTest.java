@@ -44,7 +44,7 @@ class PlannerScenarioTest {
         failReceiptWorkers(pool, ledger.scaleCount(40));
         pool.advanceSeconds(5);
 
-        assertThat(pool.isReserveWhole(RECEIPT)).isTrue();
+        assertThat(pool.isReserveSatisfied(RECEIPT)).isTrue();
         assertThat(pool.countReachableSlots(INVOICE)).isGreaterThanOrEqualTo((int) (0.99 * 560 * scale));
         pool.advanceSeconds(50);
         pool.waitUntilSettled();
@@ -70,7 +70,7 @@ class PlannerScenarioTest {
                 .toList();
         pinned.subList(0, ledger.scaleCount(40)).forEach(worker -> worker.pause(PAUSE_NANOS));
 
-        assertThat(pool.advanceUntil(() -> pool.isReserveWhole(RECEIPT))).isLessThanOrEqualTo(1);
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied(RECEIPT))).isLessThanOrEqualTo(1);
         pool.advanceSeconds(10);
         assertThat(pool.countReachableSlots(INVOICE)).isGreaterThanOrEqualTo((int) (0.99 * 560 * scale));
     }
@@ -90,13 +90,13 @@ class PlannerScenarioTest {
         pool.ratesByModel.put(INVOICE, 4800 * scale);
         pool.advanceSeconds(8);
         assertThat(pool.listReady(INVOICE)).hasSize(ledger.scaleCount(240));
-        assertThat(pool.isReserveWhole(RECEIPT)).isTrue();
+        assertThat(pool.isReserveSatisfied(RECEIPT)).isTrue();
 
         pool.listHolders(RECEIPT).subList(0, ledger.scaleCount(40)).forEach(SimulatedWorker::kill);
-        assertThat(pool.advanceUntil(() -> pool.isReserveWhole(RECEIPT))).isLessThanOrEqualTo(5);
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied(RECEIPT))).isLessThanOrEqualTo(5);
         pool.waitUntilSettled();
         assertThat(pool.listReady(INVOICE)).hasSize(ledger.scaleCount(200));
-        assertThat(ledger.listSmallNames()).allMatch(pool::isReserveWhole);
+        assertThat(ledger.listSmallNames()).allMatch(pool::isReserveSatisfied);
     }
 
     @ParameterizedTest
@@ -109,8 +109,8 @@ class PlannerScenarioTest {
         pool.listHolders(INVOICE).subList(0, ledger.scaleCount(100)).forEach(worker -> pool.restartWorker(worker, 1));
         pool.advanceSeconds(4.6);
 
-        assertThat(List.of(RECEIPT, INVOICE)).allMatch(pool::isReserveWhole);
-        assertThat(ledger.listSmallNames()).allMatch(pool::isReserveWhole);
+        assertThat(List.of(RECEIPT, INVOICE)).allMatch(pool::isReserveSatisfied);
+        assertThat(ledger.listSmallNames()).allMatch(pool::isReserveSatisfied);
         pool.waitUntilSettled();
         assertThat(pool.rejections).isEmpty();
     }
@@ -125,9 +125,9 @@ class PlannerScenarioTest {
         pool.startRollout(RECEIPT, "receipt.1");
         pool.advanceSeconds(1);
         pool.listHolders(RECEIPT).subList(0, ledger.scaleCount(40)).forEach(worker -> worker.pause(25_000_000_000L));
-        assertThat(pool.advanceUntil(() -> pool.isReserveWhole(RECEIPT))).isLessThanOrEqualTo(5.1);
+        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied(RECEIPT))).isLessThanOrEqualTo(5.1);
         double seconds = pool.advanceUntil(() -> {
-            assertThat(pool.isReserveWhole(RECEIPT)).isTrue();
+            assertThat(pool.isReserveSatisfied(RECEIPT)).isTrue();
             return pool.countReady(RECEIPT, "receipt.0") == 0;
         });
 
@@ -140,7 +140,22 @@ class PlannerScenarioTest {
     }
 
     @Test
-    void longTailLoadsOnDemandAndLeavesRoomForTheSurge() {
+    void slowMachinesGetEveryLoadAndReplacementAtOnce() {
+        SurgeRun run = new SurgeRun(1, 2, 1500);
+
+        assertThat(run.loads)
+                .filteredOn(load -> load.model().equals(INVOICE))
+                .hasSizeGreaterThan(80)
+                .allMatch(load -> load.nanos() - run.surgeNanos <= 200_000_000);
+        assertThat(run.loads)
+                .filteredOn(load -> load.model().equals(RECEIPT))
+                .hasSize(10)
+                .allMatch(load ->
+                        load.nanos() - run.faultNanos <= 1_350_000_000 && run.cachingWorkerIds.contains(load.worker()));
+    }
+
+    @Test
+    void longTailLoadsOnDemandAndLeavesCapacityForTheSurge() {
         LedgerPool ledger = new LedgerPool(1, 1, 2000);
         ledger.smallModels.forEach(
                 model -> model.setReserveReplicas(0).setReserveSlots(0).setMemoryBytes(128 << 20));

@@ -8,6 +8,8 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +49,7 @@ class PrefetchTest {
 
         Set<String> holders = Set.copyOf(busy.getCachingWorkers("receipt.0"));
         busy.listHolders(RECEIPT).subList(0, 10).forEach(SimulatedWorker::kill);
-        assertThat(busy.advanceUntil(() -> busy.isReserveWhole(RECEIPT))).isLessThan(3.4);
+        assertThat(busy.advanceUntil(() -> busy.isReserveSatisfied(RECEIPT))).isLessThan(3.4);
         assertThat(busy.listHolders(RECEIPT)).allMatch(worker -> holders.contains(worker.id));
     }
 
@@ -62,6 +64,34 @@ class PrefetchTest {
         pool.advanceSeconds(5);
         assertThat(pool.listReady("model")).hasSizeGreaterThanOrEqualTo(10);
         assertThat(pool.fetchingLoadCount).isEqualTo(1);
+    }
+
+    @Test
+    void copiesOfManyModelsAreSpreadOverTheCaches() {
+        pool.addWorkers(20, SPEC);
+        pool.addModels(IntStream.range(0, 40)
+                .mapToObj(index -> createModel("model-" + index, 256, 1).setReserveReplicas(0))
+                .toArray(ModelPolicy.Builder[]::new));
+        waitUntilPrefetched(pool);
+
+        assertThat(pool.workersById.keySet())
+                .allMatch(id -> pool.listCachedDigests(id).size() == 2);
+    }
+
+    @Test
+    void newDigestIsPrefetchedWhereItsPredecessorsRun() {
+        pool.addWorkers(60, SPEC);
+        pool.addModels(createModel("model", 1024, 1).setReserveReplicas(20).setReserveSlots(30));
+        waitUntilPrefetched(pool);
+        Set<String> holderIds =
+                pool.listHolders("model").stream().map(worker -> worker.id).collect(Collectors.toSet());
+        int fetchCount = pool.fetchingLoadCount;
+
+        pool.startRollout("model", "model.1");
+        waitUntilPrefetched(pool);
+
+        assertThat(pool.getCachingWorkers("model.1")).containsAll(holderIds);
+        assertThat(pool.fetchingLoadCount - fetchCount).isEqualTo(1);
     }
 
     @Test

@@ -104,7 +104,7 @@ class ReachabilityTest {
                     .limit(2)
                     .forEach(worker -> worker.pause(600_000_000_000L));
 
-            assertThat(pool.advanceUntil(() -> pool.isReserveWhole(MODEL))).isLessThanOrEqualTo(4.8);
+            assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied(MODEL))).isLessThanOrEqualTo(4.8);
             pool.advanceSeconds(3.03);
         }
     }

@@ -32,9 +32,10 @@ final class ReactionBenchmark {
                     .build());
             return startSurge(ledger, 10).listReady(INVOICE).size();
         });
-        printFigure("reserve whole after a kill, s", ledger -> timeRecovery(ledger, SimulatedWorker::kill));
+        printFigure("reserve restored after a kill, s", ledger -> timeRecovery(ledger, SimulatedWorker::kill));
         printFigure(
-                "reserve whole after a pause, s", ledger -> timeRecovery(ledger, worker -> worker.pause(PAUSE_NANOS)));
+                "reserve restored after a pause, s",
+                ledger -> timeRecovery(ledger, worker -> worker.pause(PAUSE_NANOS)));
         printFigure("the same with standby replicas, s", ledger -> {
             ledger.receipt.clearStandbyReplicas();
             return timeRecovery(ledger, worker -> worker.pause(PAUSE_NANOS));
@@ -77,7 +78,7 @@ final class ReactionBenchmark {
                 .limit(40)
                 .toList()
                 .forEach(fault);
-        return pool.advanceUntil(() -> pool.isReserveWhole(RECEIPT));
+        return pool.advanceUntil(() -> pool.isReserveSatisfied(RECEIPT));
     }
 
     private static void printFigure(String label, ToDoubleFunction<LedgerPool> measurement) {

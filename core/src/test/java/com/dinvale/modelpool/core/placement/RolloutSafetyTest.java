@@ -58,7 +58,7 @@ class RolloutSafetyTest {
     private String finishRollout() {
         assertThat(getRollout().phase()).isNotEqualTo("complete");
         double seconds = pool.advanceUntil(() -> {
-            assertThat(pool.isReserveWhole(MODEL)).isTrue();
+            assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
             assertThat(pool.listReady(MODEL)).isNotEmpty();
             return pool.planner.isSettled()
                     && List.of("complete", "halted").contains(getRollout().phase());
@@ -112,6 +112,15 @@ class RolloutSafetyTest {
     }
 
     @Test
+    void modelWithoutRequestsDoesNotWaitForAny() {
+        startPool(2, 0);
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(pool.advanceUntil(() -> getRollout().phase().equals("rolling")))
+                .isLessThan(7);
+    }
+
+    @Test
     void widerSignatureCompletesAndCanBeUndone() {
         startPool(2, 50);
         pool.signaturesByDigest.put("model.1", parseSignature("x:FP32:-1:-1", "y:FP32:-1 score:FP32:-1"));
@@ -133,7 +142,7 @@ class RolloutSafetyTest {
         pool.revokePrevious(MODEL);
         pool.waitUntilSettled();
         assertThat(getRollout().phase()).isEqualTo("complete");
-        assertThat(pool.isReserveWhole(MODEL)).isTrue();
+        assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
     }
 
     @ParameterizedTest
@@ -177,7 +186,7 @@ class RolloutSafetyTest {
         pool.replaceLeader(0.1);
         pool.advanceSeconds(30);
         assertThat(getRollout().phase()).isEqualTo("halted");
-        assertThat(pool.isReserveWhole(MODEL)).isTrue();
+        assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
         assertThat(pool.listReady(MODEL)).isNotEmpty();
     }
 

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
@@ -34,6 +35,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -77,6 +79,13 @@ final class SimulatedPool {
     /** Process starts per second that the workers' shared CPUs allow; they slow one another down. 0 is unlimited. */
     double startRate;
 
+    /** A worker's loads and requests take up to this many times as long as the fastest one's. */
+    double maxSlowdown = 1;
+    /** Requests take this many times as long on a worker that is loading a replica. */
+    double loadingSlowdown = 1;
+    /** A load takes this long for each byte, besides {@link #loadNanos}. */
+    double loadNanosPerByte;
+
     int startingCount;
     int loadCount;
     /** The loads that found no artifact on disk. */
@@ -87,6 +96,9 @@ final class SimulatedPool {
 
     /** Runs each planning round. */
     Consumer<Runnable> roundRunner = Runnable::run;
+
+    /** The leader's clock is at least this value, so that a benchmark can let a round see its real duration. */
+    LongSupplier minLeaderNanos = () -> Long.MIN_VALUE;
 
     private long term = 1;
 
@@ -192,7 +204,18 @@ final class SimulatedPool {
     }
 
     private LeaderCore createLeader() {
-        return new LeaderCore(scheduler, new Random(term), term, policy, List.of(), new Host());
+        Scheduler leaderScheduler = new Scheduler() {
+            @Override
+            public long getNanos() {
+                return Math.max(scheduler.getNanos(), minLeaderNanos.getAsLong());
+            }
+
+            @Override
+            public Timer schedule(long delayNanos, Runnable task) {
+                return scheduler.schedule(delayNanos, task);
+            }
+        };
+        return new LeaderCore(leaderScheduler, new Random(term), term, policy, List.of(), new Host());
     }
 
     private final class Host implements LeaderHost {
@@ -403,7 +426,7 @@ final class SimulatedPool {
                 .sum();
     }
 
-    boolean isReserveWhole(String name) {
+    boolean isReserveSatisfied(String name) {
         ModelPolicy model = Objects.requireNonNull(policy.findModel(name));
         return listPinned(name).size() >= model.getReserveReplicas()
                 && sumReservedSlots(name) >= model.getReserveSlots() - 1e-5;

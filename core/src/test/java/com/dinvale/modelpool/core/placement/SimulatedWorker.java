@@ -52,6 +52,8 @@ final class SimulatedWorker {
             return pool.scheduler.schedule(delayNanos, () -> runTask(task));
         }
     };
+    private final double slowdown;
+    private int loadingCount;
     private boolean paused;
     private boolean killed;
     private int session;
@@ -60,6 +62,7 @@ final class SimulatedWorker {
         this.pool = pool;
         this.id = id;
         this.spec = spec;
+        slowdown = pool.maxSlowdown > 1 ? pool.random.nextDouble(1, pool.maxSlowdown) : 1;
         core = new WorkerCore<>(id, spec, scheduler, new Host(), new NoPayloads(), this::sendReport);
         scheduler.schedule(
                 pool.random.nextLong(PlacementThresholds.LIVENESS.heartbeatNanos()),
@@ -241,7 +244,9 @@ final class SimulatedWorker {
                 fetchArtifact(digest, computeFetchNanos(artifact), fetched -> {
                     if (fetched) {
                         events.onLoading();
-                        scheduler.schedule(pool.loadNanos, this::finishLoad);
+                        loadingCount++;
+                        long copyNanos = (long) (slowdown * pool.loadNanosPerByte * artifact.getSizeBytes());
+                        scheduler.schedule(pool.loadNanos + copyNanos, this::finishLoad);
                     } else {
                         events.onFailed(ReplicaFailure.Kind.FETCH_FAILED, "no source, or the disk is full");
                     }
@@ -249,6 +254,7 @@ final class SimulatedWorker {
             }
 
             private void finishLoad() {
+                loadingCount--;
                 if (pool.unloadableDigests.contains(digest) || !pool.loadable.test(model)) {
                     events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
                 } else if (!pool.hangingDigests.contains(digest)) {
@@ -269,7 +275,9 @@ final class SimulatedWorker {
                 return new TimedExecution(
                         scheduler,
                         slotIndex,
-                        pool.getServiceNanos(model.getName()),
+                        (long) (pool.getServiceNanos(model.getName())
+                                * slowdown
+                                * (loadingCount > 0 ? pool.loadingSlowdown : 1)),
                         () -> completion.complete(Completed.Status.OK, "", input));
             }
 

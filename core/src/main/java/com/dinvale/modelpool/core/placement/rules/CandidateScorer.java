@@ -108,7 +108,7 @@ final class CandidateScorer {
         double cost = COSTS.contention()
                 * (1 - availableSlots / occupancy.getWorker().getSpec().getSlotCount());
         for (Replica other : occupancy.getReplicas()) {
-            cost += other.getModel() != model && outlastsRequest(other, request) ? COSTS.occupancy() : 0;
+            cost += other.getModel() != model && takesPrecedence(other, request) ? COSTS.occupancy() : 0;
         }
         cost -= hasStrandedSlots(state, request, occupancy) ? COSTS.strandedSlots() : 0;
         if (request.isPinned()) {
@@ -129,15 +129,8 @@ final class CandidateScorer {
         }
         double cost = missingSlots > SLOT_TOLERANCE ? COSTS.missingReserve() * (1 + missingSlots / slots) : 0;
         if (model.isCritical() && slots > 0) {
-            // Reducing the shares of other reserves is the last resort.
-            cost += occupancy.limitReserve(model, 1) < 1 ? 10 * COSTS.lastSharedSlot() : 0;
-            if (slots >= occupancy.getSharedSlots()) {
-                cost += slots < slotCount ? COSTS.lastSharedSlot() : 0;
-                for (Replica other : occupancy.getReplicas()) {
-                    boolean starved = other.getModel() != model && other.isPinned() && other.getExclusiveSlots() == 0;
-                    cost += starved ? 2 * COSTS.lastSharedSlot() : 0;
-                }
-            }
+            cost += occupancy.limitReserve(model, 1) < 1 ? COSTS.reducedShare() : 0;
+            cost += slots >= occupancy.getSharedSlots() && slots < slotCount ? COSTS.lastSharedSlot() : 0;
         }
         return cost;
     }
@@ -149,11 +142,11 @@ final class CandidateScorer {
                 && largest.getMemoryBytes() > request.version().getMemoryBytes()
                 && largest.getMemoryBytes() <= occupancy.getWorker().getSpec().getMemoryBytes()
                 && !occupancy.canFit(
-                        largest, other -> other.getModel() != request.model() && outlastsRequest(other, request));
+                        largest, other -> other.getModel() != request.model() && takesPrecedence(other, request));
     }
 
-    /** Returns whether {@code other} would outlast the requested replica in a contest for memory. */
-    private static boolean outlastsRequest(Replica other, ReplicaRequest request) {
+    /** Returns whether {@code other} would stay if there were memory for only it or the requested replica. */
+    private static boolean takesPrecedence(Replica other, ReplicaRequest request) {
         return other.isPinned() || (!request.isPinned() && !other.isStandby());
     }
 }

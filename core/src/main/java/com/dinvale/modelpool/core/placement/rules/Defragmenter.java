@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.placement.rules;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
+
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Replica;
@@ -16,9 +18,6 @@ import java.util.Set;
  * only marks those as retiring; each stays until its successor is ready elsewhere.
  */
 final class Defragmenter {
-    /** Bounds the time of a search in a pool that is simply full. */
-    private static final int MAX_MISS_COUNT = 8;
-
     private Defragmenter() {}
 
     /** Returns the replicas to move off up to {@code workerCount} workers; none while earlier moves are under way. */
@@ -41,7 +40,7 @@ final class Defragmenter {
         int missCount = 0;
         for (PinnedCapacity source : sources) {
             if (freedCount < workerCount
-                    && missCount < MAX_MISS_COUNT
+                    && missCount < WORK.defragmentationMissCount()
                     && !source.holdsModel(model)
                     && !usedDestinations.contains(source)) {
                 destinations.remove(source);

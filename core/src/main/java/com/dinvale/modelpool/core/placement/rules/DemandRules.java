@@ -1,19 +1,20 @@
 package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.ROLLOUT;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.SlotEstimate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,7 @@ public final class DemandRules {
     public static boolean canGrow(ModelState model, long nowNanos) {
         return model.getSlots().isBelowTarget()
                 && model.hasTarget()
-                && model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) >= 0
+                && !model.isSearchDelayed(Purpose.DEMAND, nowNanos)
                 && !model.isDemandRefused(nowNanos);
     }
 
@@ -49,9 +50,9 @@ public final class DemandRules {
         ToDoubleFunction<ModelState> need = model -> !state.getReplicas(model).isEmpty()
                 ? model.computePressure(
                         model.getSlots().getBusySlots(), model.getSlots().getSuppliedSlots())
-                : model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
-                        ? (double) model.getObstacleAgeNanos(Purpose.DEMAND, nowNanos)
-                        : -1 / model.getSlots().getBusySlots();
+                : model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
+                        ? (double) model.getPendingNanos(Purpose.DEMAND, nowNanos)
+                        : 0;
         return state.getModels().stream()
                 .filter(model -> canGrow(model, nowNanos))
                 .sorted(Comparator.comparingInt(ModelState::getPriorityRank)
@@ -64,26 +65,21 @@ public final class DemandRules {
 
     /** Raises standby replicas to elastic ones, and then loads more. */
     public static List<Action> scaleOut(ClusterState state, ModelState model) {
-        double requiredSlots = model.getSlots().getRequiredSlots();
+        Shortfall shortfall = new Shortfall(
+                0, model.getSlots().getRequiredSlots() - model.getSlots().getSuppliedSlots());
         ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND);
         int loadLimit = model.getMaxReplicas() - state.countReplicas(model, replica -> !replica.isRetiring());
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
-        WorkerSearch search = fillSlots(new WorkerSearch(state, request, 0), requiredSlots);
-        if (search.getSuppliedSlots() < requiredSlots && loadLimit > 0) {
-            search = fillSlots(new WorkerSearch(state, request, loadLimit), requiredSlots);
+        WorkerSearch search = new WorkerSearch(state, request, 0);
+        boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
+        if (!covered && loadLimit > 0) {
+            search = new WorkerSearch(state, request, loadLimit);
+            covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
         }
-        // A queued model whose turn has come keeps it until a replica can be evicted.
-        return search.getActions().isEmpty() && !search.isFailing() && ColdStarts.isQueued(state, model)
+        // A queued model at the head of the queue stays there until a replica can be evicted.
+        return search.getActions().isEmpty() && !search.isFailing() && ColdStartRules.isQueued(state, model)
                 ? List.of()
-                : search.finishSearch(search.getSuppliedSlots() >= requiredSlots);
-    }
-
-    private static WorkerSearch fillSlots(WorkerSearch search, double targetSlots) {
-        boolean placed = true;
-        while (placed && search.getSuppliedSlots() < targetSlots) {
-            placed = search.placeReplica(0);
-        }
-        return search;
+                : search.finishSearch(covered);
     }
 
     /** Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced. */
@@ -92,7 +88,7 @@ public final class DemandRules {
         if (estimate.isBelowTarget()) {
             return List.of();
         }
-        List<Action> actions = new ArrayList<>(WorkerSearch.clearObstacle(model, Purpose.DEMAND));
+        List<Action> actions = new ArrayList<>(WorkerSearch.clearPendingCause(model, Purpose.DEMAND));
         double retainedSlots = DEMAND.scaleMargin() * estimate.getPeakRequiredSlots();
         double slots = estimate.getSuppliedSlots();
         // A new leader has no peak yet, and a load that requests wait for must not be displaced by the next one.
@@ -118,16 +114,16 @@ public final class DemandRules {
 
     /** A model without a reserve proves a new version on one elastic replica. */
     private static List<Action> loadCanary(ClusterState state, ModelState model) {
-        if (model.getReserveReplicas() > 0 || model.getRetryAgeNanos(Purpose.ROLLOUT, state.getNanos()) < 0) {
+        if (model.getReserveReplicas() > 0 || model.isSearchDelayed(Purpose.ROLLOUT, state.getNanos())) {
             return List.of();
         }
         Rollout rollout = model.getRollout();
         if (rollout.getPhase() != Rollout.Phase.CANARY || state.countReplicas(model, Replica::isCanary) > 0) {
-            return WorkerSearch.clearObstacle(model, Purpose.ROLLOUT);
+            return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);
         }
         WorkerSearch search = new WorkerSearch(
                 state, new ReplicaRequest(model, rollout.getVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT), 1);
-        return search.finishSearch(search.placeReplica(0));
+        return search.finishSearch(search.placeReplicas(new Shortfall(1, 0), 1).isCovered());
     }
 
     private static List<Action> evictExcess(ClusterState state, ModelState model) {
@@ -136,7 +132,7 @@ public final class DemandRules {
             return List.of();
         }
         int count = state.countReplicas(
-                model, replica -> replica.isServing() && !state.isLeaving(replica) && !replica.isOutdated());
+                model, replica -> replica.isServing() && !state.mustMigrate(replica) && !replica.isOutdated());
         return state
                 .selectReplicas(
                         model,
@@ -155,7 +151,7 @@ public final class DemandRules {
         List<Replica> obsolete = state.selectReplicas(
                 model,
                 replica -> !replica.isPinned()
-                        && (state.isLeaving(replica) || (phase != Rollout.Phase.CANARY && replica.isOutdated())));
+                        && (state.mustMigrate(replica) || (phase != Rollout.Phase.CANARY && replica.isOutdated())));
         if (obsolete.isEmpty()) {
             return List.of();
         }
@@ -165,7 +161,7 @@ public final class DemandRules {
         double batchSize = Math.ceil(ROLLOUT.unpinnedBatchShare() * replicas.size() - SLOT_TOLERANCE)
                 - state.countReplicas(model, Replica::isRetiring);
         boolean successorsPending = model.isFailingToLoad(nowNanos)
-                || model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
+                || model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                 || replicas.stream()
                         .anyMatch(replica -> !replica.isRetiring()
                                 && !replica.isStandby()
@@ -174,16 +170,17 @@ public final class DemandRules {
                                 && !replica.isEstablished(nowNanos));
         boolean otherServes = replicas.stream()
                 .anyMatch(replica ->
-                        replica.isServing() && !state.isLeaving(replica) && !(halted && replica.isOutdated()));
+                        replica.isServing() && !state.mustMigrate(replica) && !(halted && replica.isOutdated()));
         List<Action> actions = new ArrayList<>();
         for (Replica replica : obsolete) {
             boolean unneeded = !replica.isReady()
                     || model.getSlots().getBusySlots() == 0
                     || (halted && otherServes && replica.isOutdated());
-            // Without a successor, the last replica of a busy model stays, unless it is in its successor's way.
+            // Without a successor, the last replica of a busy model stays, unless it holds the memory that its
+            // successor needs.
             boolean replaced = replica.isRetiring()
                     && !successorsPending
-                    && nowNanos - replica.getRetiringSinceNanos() > LOADS.retryNanos() + 2 * LOADS.roundNanos()
+                    && nowNanos - replica.getRetiringSinceNanos() > WORK.retryNanos() + 2 * WORK.roundNanos()
                     && (otherServes
                             || replica.isOutdated()
                             || state.getOccupancy(replica.getWorker()).getSharedSlots() <= 0);
@@ -192,7 +189,7 @@ public final class DemandRules {
                         ? "its version is outdated or has failed"
                         : "its worker has no slot for it or is being emptied";
                 actions.add(new Action.Evict(replica, Eviction.Cause.REPLACED, message));
-            } else if (!replica.isRetiring() && (state.isLeaving(replica) || halted || batchSize-- > 0)) {
+            } else if (!replica.isRetiring() && (state.mustMigrate(replica) || halted || batchSize-- > 0)) {
                 actions.add(new Action.Retire(replica, true));
             }
         }

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLO
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.Comparator;
 import java.util.List;
@@ -32,11 +33,12 @@ public final class DrainCheck {
             if (!retained.removeIf(replica -> drained.test(replica.getWorker()))) {
                 continue;
             }
-            retained.removeIf(replica -> replica.getWorker().isLeaving());
+            retained.removeIf(replica -> replica.getWorker().isDraining());
+            Shortfall shortfall = Shortfall.computeForReserve(model, retained);
             List<PinnedCapacity> destinations = capacities.stream()
                     .filter(capacity -> capacity.canHold(model))
                     .sorted(Comparator.comparingLong(PinnedCapacity::getFreeBytes))
-                    .limit(Math.max(0, model.getReserveReplicas() - retained.size()))
+                    .limit(Math.max(0, shortfall.replicaCount()))
                     .toList();
             destinations.forEach(capacity -> capacity.addModel(model));
             int count = retained.size() + destinations.size();
@@ -44,7 +46,7 @@ public final class DrainCheck {
                 return "models[" + model.getName() + "].reserve.replicas is " + model.getReserveReplicas()
                         + ", but the other live workers can hold only " + count;
             }
-            double missingSlots = Math.max(0, model.getReserveSlots() - Replica.sumReservedSlots(retained));
+            double missingSlots = Math.max(0, shortfall.slots());
             if (missingSlots > unreservedSlots + SLOT_TOLERANCE) {
                 return String.format(
                         Locale.ROOT,

@@ -60,7 +60,7 @@ final class LoadBudget {
 
     /** Returns whether no machine has any budget left. */
     boolean isExhausted() {
-        return fullMachineCount > 0 && fullMachineCount >= state.getMachineCount();
+        return fullMachineCount > 0 && fullMachineCount >= state.getRound().machineCount();
     }
 
     /** Standby replicas and prefetches also wait until the worker's link is free of other loads. */

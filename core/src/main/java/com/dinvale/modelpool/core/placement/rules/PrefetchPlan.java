@@ -21,5 +21,7 @@ public record PrefetchPlan(
      * @param pendingBytes what remains to be fetched for it
      * @param queuedBytes the same, with the bytes of every model ahead of it; 0 if it waits for none of its own
      */
-    public record Readiness(int requiredCopies, int cachedCopies, long pendingBytes, long queuedBytes) {}
+    public record Readiness(int requiredCopies, int cachedCopies, long pendingBytes, long queuedBytes) {
+        public static final Readiness NONE = new Readiness(0, 0, 0, 0);
+    }
 }

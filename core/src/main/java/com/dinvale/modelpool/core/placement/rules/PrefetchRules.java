@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -31,12 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance is one pass over the models, which a large pool spreads over many rounds.
  */
 public final class PrefetchRules {
-    /** Bounds the duration of a pass. The models after this many with missing copies are planned when those are done. */
-    private static final int MAX_SCAN_COUNT = 32;
-
-    /** Bounds the workers and copies that one round visits. */
-    private static final int VISITS_PER_ROUND = 5000;
-
     private record Choice(Occupancy occupancy, double cost) {}
 
     private final ClusterState state;
@@ -52,8 +47,8 @@ public final class PrefetchRules {
     private LoadBudget budget;
     /** Each model has two goals: its index for the reserve, and that plus the number of models for a surge. */
     private int goalIndex;
-    /** No cache has room for an artifact of this size. */
-    private long unfittingBytes = Long.MAX_VALUE;
+    /** No cache has free space for an artifact of this size. */
+    private long minOversizedBytes = Long.MAX_VALUE;
 
     private int visitCount;
     private int scanCount;
@@ -72,7 +67,7 @@ public final class PrefetchRules {
     public List<Action> planNextGoals() {
         actions.clear();
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
-        for (visitCount = 0; visitCount < VISITS_PER_ROUND && goalIndex < 2 * models.size(); goalIndex++) {
+        for (visitCount = 0; visitCount < WORK.prefetchVisitsPerRound() && goalIndex < 2 * models.size(); goalIndex++) {
             planModel(models.get(goalIndex % models.size()), goalIndex >= models.size());
         }
         return List.copyOf(actions);
@@ -126,22 +121,18 @@ public final class PrefetchRules {
         }
         long bytesBefore = pendingBytes;
         if (retained.size() < requiredCount && !model.getPolicy().getPrefetchDisabled()) {
-            requiredCount -= addCopies(model, artifact, requiredCount - retained.size(), forSurge);
+            requiredCount -= addCopies(model, artifact, requiredCount - retained.size());
         }
         int cachedCount = (int) retained.stream().filter(holders::contains).count();
         long ownBytes = pendingBytes - bytesBefore;
-        readinessByModel.merge(
+        PrefetchPlan.Readiness earlier = readinessByModel.getOrDefault(model, PrefetchPlan.Readiness.NONE);
+        readinessByModel.put(
                 model,
                 new PrefetchPlan.Readiness(
                         requiredCount,
                         Math.min(requiredCount, cachedCount),
-                        ownBytes,
-                        ownBytes == 0 ? 0 : pendingBytes),
-                (first, second) -> new PrefetchPlan.Readiness(
-                        second.requiredCopies(),
-                        second.cachedCopies(),
-                        first.pendingBytes() + second.pendingBytes(),
-                        Math.max(first.queuedBytes(), second.queuedBytes())));
+                        earlier.pendingBytes() + ownBytes,
+                        ownBytes == 0 ? earlier.queuedBytes() : pendingBytes));
     }
 
     /** Returns whether the model could have a replica on {@code worker} beside the pinned ones. */
@@ -160,17 +151,15 @@ public final class PrefetchRules {
     }
 
     /** Plans up to {@code missingCount} copies, and returns how many of them no worker could ever use. */
-    private int addCopies(ModelState model, ApprovedArtifact artifact, int missingCount, boolean forSurge) {
-        if (artifact.getSizeBytes() >= unfittingBytes) {
+    private int addCopies(ModelState model, ApprovedArtifact artifact, int missingCount) {
+        if (artifact.getSizeBytes() >= minOversizedBytes) {
             return 0;
         }
-        if (scanCount >= MAX_SCAN_COUNT) {
+        if (scanCount >= WORK.prefetchScansPerPass()) {
             addPending(artifact, missingCount);
             return 0;
         }
-        ReplicaRequest request = forSurge || model.getReserveReplicas() == 0
-                ? new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY)
-                : new ReplicaRequest(model, ReplicaClass.PINNED, model.getEvenReserveSlots(), Purpose.RESERVE);
+        ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY);
         Set<WorkerState> retained = getRetained(artifact);
         List<Choice> choices = new ArrayList<>();
         int hostCount = 0;
@@ -193,7 +182,7 @@ public final class PrefetchRules {
         scanCount += choices.isEmpty() ? 0 : 1;
         if (choices.isEmpty()
                 && freeBytesByWorker.values().stream().allMatch(bytes -> bytes < artifact.getSizeBytes())) {
-            unfittingBytes = artifact.getSizeBytes();
+            minOversizedBytes = artifact.getSizeBytes();
         }
         choices.sort(Comparator.comparingDouble(Choice::cost));
         for (Choice choice : choices.subList(0, Math.min(missingCount, choices.size()))) {
@@ -208,7 +197,7 @@ public final class PrefetchRules {
         return Math.max(0, missingCount - hostCount);
     }
 
-    /** A successor prefers its predecessor's worker. Otherwise this is a load's own choice, and then the emptier cache. */
+    /** A successor prefers its predecessor's worker. Otherwise this is the cost of a standby load, and then the emptier cache. */
     private double computeCost(ReplicaRequest request, Occupancy occupancy, long freeBytes) {
         double cost = occupancy.hasReplica(replica -> replica.getModel() == request.model())
                 ? -COSTS.load()

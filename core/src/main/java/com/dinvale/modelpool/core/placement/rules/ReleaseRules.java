@@ -16,12 +16,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Gives up pinned replicas and reserved slots, but only those without which the reserve is still satisfied. */
+/** Releases pinned replicas and reserved slots, but only those without which the reserve is still satisfied. */
 public final class ReleaseRules {
     /** In the order in which they apply. */
     public static final List<Rule> RULES = List.of(
             ReleaseRules::releaseConvertedSlots,
-            ReleaseRules::handOverToSuccessors,
+            ReleaseRules::transferReserves,
             ReleaseRules::releaseSurplusReplicas,
             ReleaseRules::cancelSurplusLoads,
             ReleaseRules::trimSlots);
@@ -29,7 +29,7 @@ public final class ReleaseRules {
     private ReleaseRules() {}
 
     private static boolean isReplaced(ClusterState state, Replica replica) {
-        return state.isLeaving(replica)
+        return state.mustMigrate(replica)
                 || (replica.isOutdated() && replica.getModel().getRollout().getPhase() != Rollout.Phase.CANARY);
     }
 
@@ -41,7 +41,7 @@ public final class ReleaseRules {
                                 other.getModel() == replica.getModel() && other.isPinned() && !other.isOutdated());
     }
 
-    /** After a change of priority, a reserve of the other kind is given up and then planned again. */
+    /** After a change of priority, a reserve of the other kind is released and then planned again. */
     private static List<Action> releaseConvertedSlots(ClusterState state, ModelState model) {
         return state
                 .selectReplicas(
@@ -54,7 +54,7 @@ public final class ReleaseRules {
     }
 
     /** A successor on its predecessor's worker inherits the reserve in the assignment that evicts the predecessor. */
-    private static List<Action> handOverToSuccessors(ClusterState state, ModelState model) {
+    private static List<Action> transferReserves(ClusterState state, ModelState model) {
         Map<Replica, Double> slotsBySuccessor = new LinkedHashMap<>();
         List<Action> actions = new ArrayList<>();
         for (Replica replica : state.selectReplicas(model, Replica::isPinned)) {
@@ -74,7 +74,7 @@ public final class ReleaseRules {
 
     /** Evicts or demotes the pinned replicas without which the established ones still satisfy the reserve. */
     private static List<Action> releaseSurplusReplicas(ClusterState state, ModelState model) {
-        // A successor that waits beside its predecessor does not stand in for any other replica.
+        // A successor that waits beside its predecessor does not replace any other replica.
         List<Replica> established = state.selectReplicas(
                 model,
                 replica -> replica.isPinned()
@@ -87,7 +87,7 @@ public final class ReleaseRules {
         double slots = Replica.sumReservedSlots(established);
         boolean replacing = established.stream().anyMatch(replica -> isReplaced(state, replica));
         // Gateways may still have ejected a worker that has just returned, so its replicas go first.
-        established.sort(Comparator.comparing((Replica replica) -> !state.isLeaving(replica))
+        established.sort(Comparator.comparing((Replica replica) -> !state.mustMigrate(replica))
                 .thenComparing(replica -> replica.getReservedSlots() > 0)
                 .thenComparingLong(replica -> -replica.getWorker().getResponsiveSinceNanos()));
         List<Action> actions = new ArrayList<>();
@@ -96,10 +96,10 @@ public final class ReleaseRules {
                     && slots - replica.getReservedSlots() >= Math.min(slots, model.getReserveSlots()) - SLOT_TOLERANCE
                     && replica.getWorker().isAssignable()
                     && replacing == isReplaced(state, replica)
-                    && (findSuccessor(state, replica) == null || state.isLeaving(replica))) {
+                    && (findSuccessor(state, replica) == null || state.mustMigrate(replica))) {
                 count--;
                 slots -= replica.getReservedSlots();
-                String message = state.isLeaving(replica)
+                String message = state.mustMigrate(replica)
                         ? "by a replica on another worker"
                         : "by " + model.getRollout().getTargetVersion().getDigest();
                 actions.add(
@@ -125,7 +125,7 @@ public final class ReleaseRules {
             return List.of();
         }
         boolean surplus = state.isReserveSatisfied(
-                model, replica -> replica.isServing() && !state.isLeaving(replica) && !replica.isOutdated());
+                model, replica -> replica.isServing() && !state.mustMigrate(replica) && !replica.isOutdated());
         return loading.stream()
                 .filter(replica -> surplus || isReplaced(state, replica))
                 .<Action>map(replica ->
@@ -133,7 +133,7 @@ public final class ReleaseRules {
                 .toList();
     }
 
-    /** Gives up the slots that the ready replicas hold beyond the reserve, taking from the largest holders. */
+    /** Releases the slots that the ready replicas hold beyond the reserve, taking from the largest holders. */
     private static List<Action> trimSlots(ClusterState state, ModelState model) {
         List<Replica> holders = state.selectReplicas(
                 model,
@@ -167,7 +167,7 @@ public final class ReleaseRules {
         List<Replica> pinned = state.selectReplicas(model, Replica::isPinned);
         return pinned.size() > model.getReserveReplicas()
                 && pinned.stream()
-                        .anyMatch(replica -> state.isLeaving(replica)
+                        .anyMatch(replica -> state.mustMigrate(replica)
                                 || replica.isOutdated()
                                 || !replica.isEstablished(state.getNanos()));
     }

@@ -16,7 +16,8 @@ final class ReplicaTargets {
         double busySlots = model.getPolicy().getQuotaRate() * model.getSlots().getServiceNanos() / SECOND;
         double sharedSlots = SlotEstimate.addHeadroom(busySlots) - (model.isCritical() ? model.getReserveSlots() : 0);
         double limit = Math.min(model.getMaxReplicas(), state.getOccupancies().size());
-        return (int) Math.min(limit, Math.max(1, Math.ceil(sharedSlots / state.getMeanSharedSlots())));
+        return (int) Math.min(
+                limit, Math.max(1, Math.ceil(sharedSlots / state.getRound().meanSharedSlots())));
     }
 
     /** Returns how many pinned replicas the pool is prepared to replace at once. */

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,9 +64,7 @@ public final class StandbyRules {
         int count = Math.min(loadLimit, computeTarget(state, model, standbyCount) - standbyCount);
         WorkerSearch search =
                 new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.STANDBY, 0, Purpose.STANDBY), count);
-        while (count > 0 && search.placeReplica(0)) {
-            count--;
-        }
+        search.placeReplicas(new Shortfall(count, 0), count);
         return search.getActions();
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
 
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -150,6 +151,6 @@ final class VictimSelector {
             return COSTS.elasticVictim() + COSTS.missedSlot() * (1 + model.getPriorityRank()) * missedSlots;
         }
         double requestCount = model.getDemand().countRecentRequests(nowNanos);
-        return 1.0 / count + (count > 1 ? 0 : COSTS.popularVictim() * requestCount / (4 + requestCount));
+        return count > 1 ? 0 : COSTS.popularVictim() * requestCount / (DEMAND.popularRequestCount() + requestCount);
     }
 }

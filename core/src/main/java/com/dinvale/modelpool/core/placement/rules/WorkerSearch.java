@@ -1,16 +1,17 @@
 package com.dinvale.modelpool.core.placement.rules;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.COSTS;
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +43,14 @@ final class WorkerSearch {
     private final ModelState model;
     private final VictimSelector victims;
     private final CandidateScorer scorer;
-    private final LoadBudget budget;
+    /** Null if the search may not load, because counting the running starts takes longer than a promotion. */
+    private final @Nullable LoadBudget budget;
+
     private final Map<String, Zone> zones = new LinkedHashMap<>();
     private final List<Action> actions = new ArrayList<>();
     private int remainingLoadCount;
     private int remainingRoundCount;
     private double suppliedSlots;
-    private double lastReservedSlots;
     private boolean deferred;
     private boolean failing;
 
@@ -58,17 +61,19 @@ final class WorkerSearch {
         model = request.model();
         victims = new VictimSelector(state, request);
         scorer = new CandidateScorer(state, request, victims);
-        budget = new LoadBudget(state, LoadBudget.Rank.of(model, request.replicaClass()));
         suppliedSlots = model.getSlots().getSuppliedSlots();
         remainingLoadCount = loadLimit;
         remainingRoundCount = state.getRemainingLoadCount();
+        budget = loadLimit > 0 && remainingRoundCount > 0
+                ? new LoadBudget(state, LoadBudget.Rank.of(model, request.replicaClass()))
+                : null;
         long nowNanos = state.getNanos();
         boolean loading = false;
         for (Replica replica : state.getReplicas(model)) {
             loading |= !replica.isReady() && replica.getVersion().equals(request.version());
             if (!replica.isPinned()) {
                 addCandidate(scorer.evaluateWorker(state.getOccupancy(replica.getWorker()), false, suppliedSlots));
-            } else if (request.isPinned() && !state.isLeaving(replica) && !replica.isOutdated()) {
+            } else if (request.isPinned() && !state.mustMigrate(replica) && !replica.isOutdated()) {
                 getZone(replica.getWorker()).pinnedCount++;
             }
         }
@@ -76,7 +81,7 @@ final class WorkerSearch {
             failing = true;
             remainingLoadCount = loading || model.isBackingOff(request.version(), nowNanos) ? 0 : 1;
         }
-        if (remainingLoadCount > 0 && (remainingRoundCount <= 0 || budget.isExhausted())) {
+        if (remainingLoadCount > 0 && isBudgetSpent()) {
             deferred = true;
         } else if (remainingLoadCount > 0) {
             sampleWorkers();
@@ -88,12 +93,12 @@ final class WorkerSearch {
         Set<WorkerState> holders =
                 state.getArtifacts().getHolders(request.version().getDigest());
         int count = 0;
-        for (Iterator<WorkerState> iterator = holders.iterator(); count < LOADS.sampleSize() && iterator.hasNext(); ) {
+        for (Iterator<WorkerState> iterator = holders.iterator(); count < WORK.sampleSize() && iterator.hasNext(); ) {
             count += addLoadCandidate(state.getOccupancy(iterator.next()));
         }
         List<Occupancy> all = state.getOccupancies();
-        long offset = model.getName().hashCode() + (long) state.getRoundCount() * LOADS.sampleSize();
-        for (int index = 0; count < 2 * LOADS.sampleSize() && index < all.size(); index++) {
+        long offset = model.getName().hashCode() + (long) state.getRound().index() * WORK.sampleSize();
+        for (int index = 0; count < 2 * WORK.sampleSize() && index < all.size(); index++) {
             Occupancy occupancy = all.get(Math.floorMod(offset + index, all.size()));
             count += holders.contains(occupancy.getWorker()) ? 0 : addLoadCandidate(occupancy);
         }
@@ -122,28 +127,35 @@ final class WorkerSearch {
         }
     }
 
-    /** Returns the slots that the model can get with the replicas placed so far. */
-    double getSuppliedSlots() {
-        return suppliedSlots;
-    }
-
-    /** Returns the reserve of the replica that was placed last. */
-    double getLastReservedSlots() {
-        return lastReservedSlots;
-    }
-
     /**
-     * Places one replica, with up to {@code reservedSlots} if it is pinned, or returns false. A load on a machine
-     * without budget counts as placed, and is planned again in the next round, so that no worse worker takes it.
+     * Places up to {@code maxCount} replicas until they cover {@code shortfall}, and returns the rest of it. A load on a
+     * machine without budget counts as placed, and is planned again in the next round, so that no worse worker takes it.
      */
-    boolean placeReplica(double reservedSlots) {
+    Shortfall placeReplicas(Shortfall shortfall, int maxCount) {
+        Shortfall remaining = shortfall;
+        for (int count = 0; count < maxCount && !remaining.isCovered(); count++) {
+            CandidateScorer.Candidate candidate = takeCheapestCandidate();
+            if (candidate == null) {
+                break;
+            }
+            double sharedSlots = candidate.occupancy().estimateSharedSlots(model);
+            suppliedSlots += sharedSlots;
+            double slots = Math.min(request.reservedSlots(), remaining.computeSlotsPerReplica(model));
+            double reservedSlots = applyCandidate(candidate, candidate.inheritsReserve() ? 0 : slots);
+            remaining = remaining.subtractReplica(
+                    !request.isPinned() ? sharedSlots : candidate.inheritsReserve() ? slots : reservedSlots);
+        }
+        return remaining;
+    }
+
+    private CandidateScorer.@Nullable Candidate takeCheapestCandidate() {
         while (true) {
             Zone zone = zones.values().stream()
                     .min(Comparator.comparingDouble(Zone::getCost))
                     .orElse(null);
             CandidateScorer.Candidate ranked = zone == null ? null : zone.candidates.poll();
             if (zone == null || ranked == null) {
-                return false;
+                return null;
             }
             // Earlier evictions may have made this worker's victims more valuable.
             CandidateScorer.Candidate current =
@@ -151,28 +163,31 @@ final class WorkerSearch {
             if (current != null && current.cost() > ranked.cost() + 1) {
                 zone.candidates.add(current);
             } else if (current != null) {
-                if (current.existing() == null && (remainingRoundCount <= 0 || budget.isExhausted())) {
+                if (current.existing() == null && isBudgetSpent()) {
                     deferred = true;
-                    return false;
+                    return null;
                 }
                 zone.pinnedCount += request.isPinned() ? 1 : 0;
-                applyCandidate(current, request.isPinned() && !current.inheritsReserve() ? reservedSlots : 0);
-                return true;
+                return current;
             }
         }
     }
 
-    private void applyCandidate(CandidateScorer.Candidate candidate, double requestedSlots) {
+    private boolean isBudgetSpent() {
+        return budget == null || remainingRoundCount <= 0 || budget.isExhausted();
+    }
+
+    /** Returns how many of {@code requestedSlots} the replica gets. */
+    private double applyCandidate(CandidateScorer.Candidate candidate, double requestedSlots) {
         Occupancy occupancy = candidate.occupancy();
-        boolean reducesShares =
-                model.isCritical() && requestedSlots > 0 && occupancy.limitReserve(model, requestedSlots) == 0;
-        lastReservedSlots = reducesShares ? 1 : occupancy.limitReserve(model, requestedSlots);
-        suppliedSlots += occupancy.estimateSharedSlots(model);
+        double availableSlots = occupancy.limitReserve(model, requestedSlots);
+        boolean reducesShares = model.isCritical() && requestedSlots > 0 && availableSlots == 0;
+        double slots = reducesShares ? 1 : availableSlots;
         Replica existing = candidate.existing();
         remainingLoadCount -= existing == null ? 1 : 0;
-        if (existing == null && !budget.allowsLoad(occupancy)) {
+        if (existing == null && !Objects.requireNonNull(budget).allowsLoad(occupancy)) {
             deferred = true;
-            return;
+            return slots;
         }
         for (Replica victim : candidate.victims()) {
             victims.recordEviction(victim);
@@ -183,18 +198,14 @@ final class WorkerSearch {
             freeOneSlot(occupancy);
         }
         if (existing != null) {
-            actions.add(new Action.Assign(existing, request.replicaClass(), lastReservedSlots));
+            actions.add(new Action.Assign(existing, request.replicaClass(), slots));
         } else {
             remainingRoundCount--;
-            budget.chargeLoad(occupancy.getWorker());
+            Objects.requireNonNull(budget).chargeLoad(occupancy.getWorker());
             actions.add(new Action.Load(
-                    occupancy.getWorker(),
-                    model,
-                    request.version(),
-                    request.replicaClass(),
-                    lastReservedSlots,
-                    request.purpose()));
+                    occupancy.getWorker(), model, request.version(), request.replicaClass(), slots, request.purpose()));
         }
+        return slots;
     }
 
     /** Reduces the guaranteed shares on the worker until one slot is unreserved. Their models reserve elsewhere. */
@@ -219,17 +230,17 @@ final class WorkerSearch {
 
     /** Returns the actions, followed by the outcome. {@code satisfied} says that no further replica is needed. */
     List<Action> finishSearch(boolean satisfied) {
-        Obstacle obstacle = deferred
-                ? Obstacle.DEFERRED
-                : satisfied ? Obstacle.NONE : failing ? Obstacle.FAILING : Obstacle.NO_CAPACITY;
-        actions.add(new Action.SetObstacle(model, request.purpose(), obstacle));
+        PendingCause cause = deferred
+                ? PendingCause.DEFERRED
+                : satisfied ? PendingCause.NONE : failing ? PendingCause.FAILING : PendingCause.NO_CAPACITY;
+        actions.add(new Action.SetPendingCause(model, request.purpose(), cause));
         return actions;
     }
 
     /** Returns the outcome of a purpose that needs no search. */
-    static List<Action> clearObstacle(ModelState model, Purpose purpose) {
-        return model.getObstacle(purpose) == Obstacle.NONE
+    static List<Action> clearPendingCause(ModelState model, Purpose purpose) {
+        return model.getPendingCause(purpose) == PendingCause.NONE
                 ? List.of()
-                : List.of(new Action.SetObstacle(model, purpose, Obstacle.NONE));
+                : List.of(new Action.SetPendingCause(model, purpose, PendingCause.NONE));
     }
 }

@@ -30,5 +30,5 @@ public sealed interface Action {
     record Prefetch(WorkerState worker, ApprovedArtifact artifact) implements Action {}
 
     /** Records the outcome of a search, which later rounds, gateways and operators read. */
-    record SetObstacle(ModelState model, Purpose purpose, Obstacle obstacle) implements Action {}
+    record SetPendingCause(ModelState model, Purpose purpose, PendingCause cause) implements Action {}
 }

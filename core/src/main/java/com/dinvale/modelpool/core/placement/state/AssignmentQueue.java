@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
+
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
@@ -17,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * milliseconds, and if all are busy together, no hedge finds a free one.
  */
 final class AssignmentQueue {
-    /** Deferred changes for every worker leave within this many rounds. */
-    private static final int DEFERRAL_ROUND_COUNT = 64;
-
     private record Changes(Set<Replica> replicas, Assignment.Builder assignment) {}
 
     private final long term;
@@ -80,7 +79,7 @@ final class AssignmentQueue {
 
     void flushRound(int workerCount) {
         flushUrgent();
-        for (int count = workerCount / DEFERRAL_ROUND_COUNT + 1; count > 0 && !isEmpty(); count--) {
+        for (int count = workerCount / WORK.deferralRoundCount() + 1; count > 0 && !isEmpty(); count--) {
             flushWorker(changesByWorker.sequencedKeySet().getFirst());
         }
     }

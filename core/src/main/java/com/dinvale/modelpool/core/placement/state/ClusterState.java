@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers, models and replicas. Only this package changes them; the planning rules read them. */
 public final class ClusterState {
-    /** A search of the workers takes about as long as this many loads. */
-    private static final int SEARCH_LOAD_COUNT = 20;
-
     private final Scheduler scheduler;
     private final ArtifactState artifacts = new ArtifactState();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
@@ -39,12 +36,8 @@ public final class ClusterState {
     private @Nullable ModelState largestModel;
     private long changedNanos;
     private long meanStartNanos;
-    private int roundCount;
-    private long roundStartNanos;
+    private Round round = Round.NONE;
     private int remainingLoadCount;
-    private int machineCount;
-    private int totalBudget;
-    private double meanSharedSlots;
 
     public ClusterState(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -72,7 +65,7 @@ public final class ClusterState {
     }
 
     public Occupancy getOccupancy(WorkerState worker) {
-        return Objects.requireNonNull(occupanciesById.get(worker.getId()));
+        return occupancies.get(worker.getIndex());
     }
 
     /** Returns the models in the order of their reserves: critical ones, then the largest. Held canaries come last. */
@@ -111,10 +104,10 @@ public final class ClusterState {
         return selectReplicas(model, filter).size();
     }
 
-    /** Returns whether the pinned replicas that pass {@code filter} are the model's whole reserve. */
+    /** Returns whether the pinned replicas that pass {@code filter} satisfy the model's reserve. */
     public boolean isReserveSatisfied(ModelState model, Predicate<Replica> filter) {
         List<Replica> pinned = selectReplicas(model, replica -> replica.isPinned() && filter.test(replica));
-        return model.isReserveSatisfied(pinned.size(), Replica.sumReservedSlots(pinned));
+        return Shortfall.computeForReserve(model, pinned).isCovered();
     }
 
     /** Returns the pinned replica of the same model, with another digest, on the same worker. */
@@ -123,10 +116,10 @@ public final class ClusterState {
                 .findReplica(other -> other != replica && other.getModel() == replica.getModel() && other.isPinned());
     }
 
-    /** Returns whether the replica must move: it retires, or its worker is being emptied or has no slot for it. */
-    public boolean isLeaving(Replica replica) {
+    /** Returns whether the replica must move: it retires, or its worker is draining or has no slot for it. */
+    public boolean mustMigrate(Replica replica) {
         return replica.isRetiring()
-                || replica.getWorker().isLeaving()
+                || replica.getWorker().isDraining()
                 || (replica.getExclusiveSlots() == 0
                         && getOccupancy(replica.getWorker()).getSharedSlots() <= 0
                         && findPinnedSibling(replica) == null);
@@ -159,14 +152,14 @@ public final class ClusterState {
         return Collections.unmodifiableSet(startingReplicas);
     }
 
-    /** Returns how long the pool takes to work off {@code count} starts that wait for the budget. */
+    /** Returns how long the pool takes to run {@code count} starts that wait for the budget. */
     public long estimateStartWaitNanos(int count) {
         long oldestNanos = startingReplicas.isEmpty()
                 ? 0
                 : getNanos() - startingReplicas.getFirst().getCreatedNanos();
         return count
                 * Math.max(meanStartNanos, oldestNanos < LOADS.startTimeoutNanos() ? oldestNanos : 0)
-                / Math.max(1, totalBudget);
+                / Math.max(1, round.totalBudget());
     }
 
     /** Returns when a replica was last added, removed or became ready, or a worker or the policy changed. */
@@ -174,12 +167,8 @@ public final class ClusterState {
         return changedNanos;
     }
 
-    public int getRoundCount() {
-        return roundCount;
-    }
-
-    public long getRoundStartNanos() {
-        return roundStartNanos;
+    public Round getRound() {
+        return round;
     }
 
     /** Returns how many more loads this round may plan; 0 once its time is spent. */
@@ -187,50 +176,27 @@ public final class ClusterState {
         return remainingLoadCount;
     }
 
-    /** Returns the number of machines with a schedulable worker, as of the start of the round. */
-    public int getMachineCount() {
-        return machineCount;
-    }
-
-    /** Returns the shared slots of a schedulable worker, on average, and at least 1. */
-    public double getMeanSharedSlots() {
-        return meanSharedSlots;
-    }
-
     void startRound() {
-        roundCount++;
-        roundStartNanos = getNanos();
-        remainingLoadCount = LOADS.loadsPerRound();
-        Set<String> machineIds = new HashSet<>();
-        int workerCount = 0;
-        double sharedSlots = 0;
-        totalBudget = 0;
-        for (Occupancy occupancy : occupancies) {
-            WorkerState worker = occupancy.getWorker();
-            if (worker.isSchedulable()) {
-                workerCount++;
-                sharedSlots += occupancy.getSharedSlots();
-                totalBudget += machineIds.add(worker.getMachineId()) ? worker.getMachineBudget() : 0;
-            }
-        }
-        machineCount = machineIds.size();
-        meanSharedSlots = Math.max(1, sharedSlots / Math.max(1, workerCount));
+        round = round.createNext(occupancies, getNanos());
+        remainingLoadCount = WORK.loadsPerRound();
     }
 
     void chargeRound(int loadCount) {
-        remainingLoadCount = getNanos() - roundStartNanos >= LOADS.roundNanos()
-                ? 0
-                : remainingLoadCount - (loadCount == 0 ? 0 : Math.max(SEARCH_LOAD_COUNT, loadCount));
+        remainingLoadCount = getNanos() - round.startNanos() >= WORK.roundNanos() ? 0 : remainingLoadCount - loadCount;
     }
 
     void addWorker(WorkerState worker) {
         Occupancy occupancy = new Occupancy(worker);
         occupanciesById.put(worker.getId(), occupancy);
+        worker.setIndex(occupancies.size());
         occupancies.add(occupancy);
     }
 
     void removeWorker(WorkerState worker) {
         occupancies.remove(occupanciesById.remove(worker.getId()));
+        for (int index = worker.getIndex(); index < occupancies.size(); index++) {
+            occupancies.get(index).getWorker().setIndex(index);
+        }
         artifacts.removeWorker(worker);
     }
 
@@ -284,7 +250,7 @@ public final class ClusterState {
             startingReplicas.add(replica);
         } else if (startingReplicas.remove(replica)) {
             long nanos = Math.min(getNanos() - replica.getCreatedNanos(), LOADS.startTimeoutNanos());
-            meanStartNanos += (nanos - meanStartNanos) / Math.max(2, totalBudget);
+            meanStartNanos += (nanos - meanStartNanos) / Math.max(2, round.totalBudget());
         }
     }
 

@@ -2,35 +2,32 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 
-/** The outcomes of the requests that ran on one digest. */
-public final class DigestStatistics {
-    private final DurationSamples latencies = new DurationSamples();
-    private long resultCount;
-    private long failureCount;
-    private long invalidCount;
+/**
+ * The outcomes of the requests that ran on one digest.
+ *
+ * @param failureCount the requests that the model failed, or that were running at their deadline
+ * @param invalidCount the requests whose inputs the model rejected
+ */
+public record DigestStatistics(long resultCount, long failureCount, long invalidCount, DurationSamples latencies) {
+    DigestStatistics() {
+        this(0, 0, 0, new DurationSamples());
+    }
 
-    void addOutcomes(DigestOutcomes outcomes) {
-        resultCount += outcomes.getResultCount();
-        failureCount += (long) outcomes.getModelFailureCount() + outcomes.getTimeoutCount();
-        invalidCount += outcomes.getInvalidCount();
+    /** The result takes over {@code latencies}. */
+    DigestStatistics addOutcomes(DigestOutcomes outcomes) {
         latencies.addSamples(outcomes.getLatencyMicrosList());
+        return new DigestStatistics(
+                resultCount + outcomes.getResultCount(),
+                failureCount + outcomes.getModelFailureCount() + outcomes.getTimeoutCount(),
+                invalidCount + outcomes.getInvalidCount(),
+                latencies);
     }
 
-    public long getResultCount() {
-        return resultCount;
+    long countErrors() {
+        return failureCount + invalidCount;
     }
 
-    /** Returns the requests that the model failed, or that were running at their deadline. */
-    public long getFailureCount() {
-        return failureCount;
-    }
-
-    /** Returns the requests whose inputs the model rejected. */
-    public long getInvalidCount() {
-        return invalidCount;
-    }
-
-    public DurationSamples getLatencies() {
-        return latencies;
+    long countRequests() {
+        return resultCount + countErrors();
     }
 }

@@ -2,8 +2,10 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** The most recent events of one term, in a ring buffer. */
 public final class EventLog {
@@ -12,7 +14,7 @@ public final class EventLog {
 
     private final Scheduler scheduler;
     private final List<PlacementEvent> ring = new ArrayList<>();
-    private final long[] countsByKind = new long[PlacementEvent.Kind.values().length];
+    private final Map<PlacementEvent.Kind, Long> countsByKind = new EnumMap<>(PlacementEvent.Kind.class);
     private long lastSequence;
 
     public EventLog(Scheduler scheduler) {
@@ -40,7 +42,6 @@ public final class EventLog {
         addEvent(PlacementEvent.Kind.WORKER, worker.getId(), "", "", "", cause, message);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     PlacementEvent addEvent(
             PlacementEvent.Kind kind,
             String worker,
@@ -58,13 +59,12 @@ public final class EventLog {
             ring.set((int) (lastSequence % CAPACITY), event);
         }
         lastSequence++;
-        countsByKind[kind.ordinal()]++;
+        countsByKind.merge(kind, 1L, Long::sum);
         return event;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     public long getCount(PlacementEvent.Kind kind) {
-        return countsByKind[kind.ordinal()];
+        return countsByKind.getOrDefault(kind, 0L);
     }
 
     /** Returns the sequence of the oldest event that is still held. */

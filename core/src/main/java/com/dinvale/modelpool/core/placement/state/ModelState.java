@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One model's policy and what has been measured about it. A held canary is planned as a second model of the same name,
- * without a reserve, so that it can never stand in for the reserve's replicas.
+ * without a reserve, so that its replicas never count toward the reserve.
  */
 public final class ModelState {
-    private record Outcome(Obstacle obstacle, long sinceNanos, long searchNanos, long retryNanos) {}
+    private record Outcome(PendingCause cause, long sinceNanos, long searchNanos, long retryNanos) {}
 
     private final boolean heldCanary;
     private final DemandEstimator demand;
@@ -136,10 +136,6 @@ public final class ModelState {
         return getReserveSlots() / Math.max(1, getReserveReplicas());
     }
 
-    public boolean isReserveSatisfied(int replicaCount, double reservedSlots) {
-        return replicaCount >= getReserveReplicas() && reservedSlots >= getReserveSlots() - SLOT_TOLERANCE;
-    }
-
     public int getMaxReplicas() {
         return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
     }
@@ -166,24 +162,24 @@ public final class ModelState {
         return backoff != null && backoff.isWaiting(nowNanos);
     }
 
-    public Obstacle getObstacle(Purpose purpose) {
+    public PendingCause getPendingCause(Purpose purpose) {
         Outcome outcome = outcomes.get(purpose);
-        return outcome == null ? Obstacle.NONE : outcome.obstacle();
+        return outcome == null ? PendingCause.NONE : outcome.cause();
     }
 
-    /** Returns for how long searches have been meeting the current obstacle. */
-    public long getObstacleAgeNanos(Purpose purpose, long nowNanos) {
+    /** Returns for how long searches have been ending with the current cause. */
+    public long getPendingNanos(Purpose purpose, long nowNanos) {
         Outcome outcome = outcomes.get(purpose);
         return outcome == null ? 0 : nowNanos - outcome.sinceNanos();
     }
 
-    /** Returns the time since a search could be repeated; negative until it can. */
-    public long getRetryAgeNanos(Purpose purpose, long nowNanos) {
+    /** Returns whether the last search failed too recently to be repeated. */
+    public boolean isSearchDelayed(Purpose purpose, long nowNanos) {
         Outcome outcome = outcomes.get(purpose);
-        return outcome == null ? 0 : nowNanos - outcome.retryNanos();
+        return outcome != null && nowNanos - outcome.retryNanos() < 0;
     }
 
-    /** Returns whether a search has met an obstacle at or after {@code nanos}. */
+    /** Returns whether a search has left replicas pending at or after {@code nanos}. */
     public boolean wasSearchedSince(Purpose purpose, long nanos) {
         Outcome outcome = outcomes.get(purpose);
         return outcome != null && outcome.searchNanos() - nanos >= 0;
@@ -193,23 +189,23 @@ public final class ModelState {
     public boolean isDemandRefused(long nowNanos) {
         Outcome outcome = outcomes.get(Purpose.DEMAND);
         return outcome != null
-                && (outcome.obstacle() == Obstacle.NO_CAPACITY || outcome.obstacle() == Obstacle.OVERLOADED)
+                && (outcome.cause() == PendingCause.NO_CAPACITY || outcome.cause() == PendingCause.OVERLOADED)
                 && !heldCanary
                 && !demand.wasRequestedWithin(nowNanos - outcome.searchNanos(), nowNanos);
     }
 
-    void setObstacle(Purpose purpose, Obstacle obstacle, long delayNanos, long nowNanos) {
-        long ageNanos = obstacle == getObstacle(purpose) ? getObstacleAgeNanos(purpose, nowNanos) : 0;
-        if (obstacle == Obstacle.NONE) {
+    void setPendingCause(Purpose purpose, PendingCause cause, long delayNanos, long nowNanos) {
+        long ageNanos = cause == getPendingCause(purpose) ? getPendingNanos(purpose, nowNanos) : 0;
+        if (cause == PendingCause.NONE) {
             outcomes.remove(purpose);
         } else {
-            outcomes.put(purpose, new Outcome(obstacle, nowNanos - ageNanos, nowNanos, nowNanos + delayNanos));
+            outcomes.put(purpose, new Outcome(cause, nowNanos - ageNanos, nowNanos, nowNanos + delayNanos));
         }
     }
 
     /** Lets every search that failed be repeated in the next round. */
     void retrySearches() {
-        outcomes.values().removeIf(outcome -> outcome.obstacle().isLasting());
+        outcomes.values().removeIf(outcome -> outcome.cause().delaysRetry());
     }
 
     void markChanged(long nowNanos) {
@@ -252,7 +248,8 @@ public final class ModelState {
     }
 
     void recordOutcomes(DigestOutcomes digestOutcomes, long nowNanos) {
-        history.recordOutcomes(digestOutcomes, heldCanary || rollout.isOnTrial(digestOutcomes.getDigest()), nowNanos);
+        history.recordOutcomes(
+                digestOutcomes, heldCanary || rollout.isUnderEvaluation(digestOutcomes.getDigest()), nowNanos);
     }
 
     /** {@code loaded} says that this leader has seen the load, and has not only discovered the replica. */

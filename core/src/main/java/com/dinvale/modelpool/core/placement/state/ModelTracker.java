@@ -39,17 +39,13 @@ public final class ModelTracker {
         }
     }
 
-    /** A held canary gets its percentage of the rate, and keeps one replica without any. A request that may still be waiting for a first replica remains demand. */
+    /** A held canary gets its percentage of the rate, and keeps one replica without any. */
     public void updateDemand(ModelState model) {
         long nowNanos = state.getNanos();
         ModelPolicy policy = model.getPolicy();
         double rate = Math.min(model.getDemand().estimateRate(nowNanos), policy.getQuotaRate());
         if (model.isHeldCanary()) {
             rate = Math.max(rate * policy.getCanaryPercent() / 100, DemandEstimator.MIN_RATE);
-        } else if (rate == 0
-                && model.getDemand().wasRequestedWithin(policy.getDeadlineNanos(), nowNanos)
-                && state.countReplicas(model, Replica::isReady) == 0) {
-            rate = DemandEstimator.MIN_RATE;
         }
         model.getSlots()
                 .updateDemand(
@@ -89,7 +85,7 @@ public final class ModelTracker {
         boolean wasReplacing = rollout.isReplacing();
         Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>();
         long soakNanos = -1;
-        boolean loading = model.getObstacle(Purpose.RESERVE) == Obstacle.DEFERRED;
+        boolean loading = model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED;
         for (Replica replica : state.getReplicas(model)) {
             readyCounts.merge(replica.getVersion(), replica.isReady() ? 1 : 0, Integer::sum);
             if (replica.getVersion().equals(rollout.getVersion())) {

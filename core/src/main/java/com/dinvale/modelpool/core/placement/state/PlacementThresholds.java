@@ -16,12 +16,13 @@ public final class PlacementThresholds {
             /* reconnectNanos= */ 100 * MILLISECOND,
             /* discoveryNanos= */ 3500 * MILLISECOND,
             /* joinGapNanos= */ 750 * MILLISECOND,
-            /* handoverNanos= */ 200 * MILLISECOND);
+            /* propagationNanos= */ 200 * MILLISECOND);
     public static final Demand DEMAND = new Demand(
             /* windowNanos= */ 50 * MILLISECOND,
             /* surgeDeviations= */ 3,
             /* meanSeconds= */ 2,
             /* popularitySeconds= */ 60,
+            /* popularRequestCount= */ 4,
             /* serviceRiseSeconds= */ 8,
             /* defaultServiceNanos= */ 50 * MILLISECOND,
             /* idleNanos= */ 5 * SECOND,
@@ -31,11 +32,18 @@ public final class PlacementThresholds {
             /* maxCorrection= */ 4,
             /* minSlots= */ 0.05,
             /* urgentRate= */ 4);
-    public static final Loads LOADS = new Loads(
+    public static final Work WORK = new Work(
             /* roundNanos= */ 25 * MILLISECOND,
             /* loadsPerRound= */ 200,
             /* sampleSize= */ 512,
             /* retryNanos= */ 200 * MILLISECOND,
+            /* retryNanosPerVisit= */ 5000,
+            /* prefetchVisitsPerRound= */ 5000,
+            /* prefetchScansPerPass= */ 32,
+            /* prefetchPauseFactor= */ 10,
+            /* defragmentationMissCount= */ 8,
+            /* deferralRoundCount= */ 64);
+    public static final Loads LOADS = new Loads(
             /* minBackoffNanos= */ 500 * MILLISECOND,
             /* maxBackoffNanos= */ 16 * SECOND,
             /* failureExpiryNanos= */ 60 * SECOND,
@@ -60,6 +68,7 @@ public final class PlacementThresholds {
             /* errorMargin= */ 0.1,
             /* errorEvidence= */ 6.5);
     public static final Costs COSTS = new Costs(
+            /* reducedShare= */ 5000,
             /* lastSharedSlot= */ 500,
             /* missedSlot= */ 300,
             /* missingReserve= */ 200,
@@ -84,7 +93,7 @@ public final class PlacementThresholds {
      * @param discoveryNanos every live node has dialled a new leader or worker by then. With an election and a round,
      *     it must stay below the 5 s in which an acknowledged change is applied
      * @param joinGapNanos without a new worker for this long, no more are expected
-     * @param handoverNanos gateways have learned of a ready replica by then
+     * @param propagationNanos gateways have learned of a ready replica by then
      */
     public record Liveness(
             long heartbeatNanos,
@@ -95,7 +104,7 @@ public final class PlacementThresholds {
             long reconnectNanos,
             long discoveryNanos,
             long joinGapNanos,
-            long handoverNanos) {}
+            long propagationNanos) {}
 
     /**
      * How rates become required slots.
@@ -104,6 +113,7 @@ public final class PlacementThresholds {
      * @param surgeDeviations standard deviations above the mean rate that Poisson noise does not reach
      * @param meanSeconds time constant of the mean rates
      * @param popularitySeconds time constant of the rates that rank idle replicas and of the baseline of errors
+     * @param popularRequestCount requests within that time at which an idle replica has half of its highest value
      * @param serviceRiseSeconds time constant of a rising service time, so that a stall starts no loads
      * @param defaultServiceNanos the service time of a model that has never been loaded
      * @param idleNanos a model without a request for this long has no demand; also the period of scale-in
@@ -119,6 +129,7 @@ public final class PlacementThresholds {
             double surgeDeviations,
             double meanSeconds,
             double popularitySeconds,
+            double popularRequestCount,
             double serviceRiseSeconds,
             long defaultServiceNanos,
             long idleNanos,
@@ -130,12 +141,34 @@ public final class PlacementThresholds {
             double urgentRate) {}
 
     /**
-     * How loads are searched for and retried.
+     * How much work planning may cause.
      *
      * @param roundNanos the period of planning rounds, and the time after which a round starts no search
      * @param loadsPerRound bounds the duration of a round
      * @param sampleSize feasible workers among which a search chooses, so that its cost does not grow with the pool
      * @param retryNanos least delay after a search that found no worker, and the period of background planning
+     * @param retryNanosPerVisit failed searches visit at most one worker per this time, so they never use up the rounds
+     * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
+     * @param prefetchScansPerPass the models after this many with missing copies are planned when those are done
+     * @param prefetchPauseFactor the next pass over the prefetches begins after this multiple of the time of the last
+     * @param defragmentationMissCount after this many workers that cannot be freed, the pool counts as full
+     * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
+     */
+    public record Work(
+            long roundNanos,
+            int loadsPerRound,
+            int sampleSize,
+            long retryNanos,
+            long retryNanosPerVisit,
+            int prefetchVisitsPerRound,
+            int prefetchScansPerPass,
+            int prefetchPauseFactor,
+            int defragmentationMissCount,
+            int deferralRoundCount) {}
+
+    /**
+     * How loads are limited and retried.
+     *
      * @param minBackoffNanos first delay after failed loads; it doubles
      * @param maxBackoffNanos limit on that delay
      * @param failureExpiryNanos failures are forgotten after this long without another
@@ -145,10 +178,6 @@ public final class PlacementThresholds {
      * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
      */
     public record Loads(
-            long roundNanos,
-            int loadsPerRound,
-            int sampleSize,
-            long retryNanos,
             long minBackoffNanos,
             long maxBackoffNanos,
             long failureExpiryNanos,
@@ -158,10 +187,10 @@ public final class PlacementThresholds {
             int prefetchesPerStart) {}
 
     /**
-     * When a replica yields to another.
+     * When a replica is evicted for another.
      *
-     * @param minResidencyNanos an elastic replica yields to other demand only after this long, or two load times
-     * @param hysteresis it then yields only to this multiple of its own model's pressure
+     * @param minResidencyNanos an elastic replica is evicted for other demand only after this long, or two load times
+     * @param hysteresis it then is evicted only for this multiple of its own model's pressure
      * @param priorityWeight pressure of a priority relative to the next lower one
      * @param recentUseNanos a standby load keeps the only replica of a model that was requested within this time
      * @param failoverShare share of a reserve that the pool is prepared to replace at once
@@ -200,6 +229,7 @@ public final class PlacementThresholds {
     /**
      * The costs by which workers are ranked. They have no unit; mainly their order matters.
      *
+     * @param reducedShare for an exclusive slot that must be taken from other models' guaranteed shares
      * @param lastSharedSlot for making a worker's last shared slot exclusive
      * @param missedSlot per slot that a victim's model would lack, times its priority's rank
      * @param missingReserve for a worker that cannot give a pinned replica its slots
@@ -213,6 +243,7 @@ public final class PlacementThresholds {
      * @param occupancy per other replica on the worker
      */
     public record Costs(
+            double reducedShare,
             double lastSharedSlot,
             double missedSlot,
             double missingReserve,

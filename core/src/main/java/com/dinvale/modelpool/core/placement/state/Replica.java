@@ -125,17 +125,17 @@ public final class Replica {
         return !version.equals(model.getRollout().getTargetVersion());
     }
 
-    /** Returns whether the replica has a version on trial beside the one that serves. */
+    /** Returns whether the replica has a version under evaluation beside the one that serves. */
     public boolean isCanary() {
         return (model.isHeldCanary() || model.getRollout().getPhase() == Rollout.Phase.CANARY) && !isOutdated();
     }
 
-    /** Returns whether this replica can stand in for another: the gateways know it, and its version is proven. */
+    /** Returns whether this replica can replace another: the gateways know it, and its version is proven. */
     public boolean isEstablished(long nowNanos) {
         return isServing()
                 && !worker.isLinkMissing()
                 && (model.isHeldCanary() || !isCanary())
-                && nowNanos - readyNanos >= LIVENESS.handoverNanos();
+                && nowNanos - readyNanos >= LIVENESS.propagationNanos();
     }
 
     void setModel(ModelState next) {

@@ -88,7 +88,7 @@ public final class Rollout {
         return phase == Phase.CANARY || phase == Phase.ROLLING;
     }
 
-    boolean isOnTrial(String digest) {
+    boolean isUnderEvaluation(String digest) {
         return phase != Phase.COMPLETE && phase != Phase.HALTED && digest.equals(version.getDigest());
     }
 
@@ -154,7 +154,7 @@ public final class Rollout {
     }
 
     private boolean hasSoaked(Observation replicas, long nowNanos) {
-        long requestCount = countRequests();
+        long requestCount = getStatistics().countRequests();
         long requiredNanos = requestCount >= ROLLOUT.sufficientRequestCount()
                 ? ROLLOUT.minSoakNanos()
                 : requestCount >= LOADS.failureCount() || replicas.idle()
@@ -174,8 +174,8 @@ public final class Rollout {
         } else if (change != null) {
             haltReason = name + " would break existing clients: " + change;
         } else if (history.wasProven(earlier) && computeErrorEvidence(nowNanos) >= ROLLOUT.errorEvidence()) {
-            long errorCount = countRequests() - getStatistics().getResultCount();
-            haltReason = errorCount + " of " + countRequests() + " requests failed or were rejected on " + name;
+            haltReason = getStatistics().countErrors() + " of "
+                    + getStatistics().countRequests() + " requests failed or were rejected on " + name;
         } else {
             return false;
         }
@@ -188,11 +188,6 @@ public final class Rollout {
         return history.getStatistics(version.getDigest());
     }
 
-    private long countRequests() {
-        DigestStatistics statistics = getStatistics();
-        return statistics.getResultCount() + statistics.getFailureCount() + statistics.getInvalidCount();
-    }
-
     /**
      * Returns the log-likelihood ratio of the measured error ratio against the tolerated one, or 0 if it is no higher.
      * Requests that also fail on the earlier version, such as those of a faulty client, are thus not held against it.
@@ -200,8 +195,8 @@ public final class Rollout {
     private double computeErrorEvidence(long nowNanos) {
         double baseline = history.computeBaselineErrorRatio(nowNanos);
         double tolerated = baseline + ROLLOUT.errorMargin() * (1 - baseline);
-        double requestCount = (double) countRequests();
-        double resultCount = (double) getStatistics().getResultCount();
+        double requestCount = (double) getStatistics().countRequests();
+        double resultCount = (double) getStatistics().resultCount();
         double errorCount = requestCount - resultCount;
         if (errorCount <= tolerated * requestCount) {
             return 0;

@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.core.placement.state;
 
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WORK;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the policy and the planner's actions to a {@link ClusterState}, and sends the assignments that result. */
 public final class StateWriter {
-    /** The pool's failed searches evaluate at most one worker per this time, so they never use up the rounds. */
-    private static final long RETRY_NANOS_PER_EVALUATION = 5000;
-
     private final ClusterState state;
     private final EventLog events;
     private final AssignmentQueue assignments;
@@ -43,8 +40,8 @@ public final class StateWriter {
         long nowNanos = state.getNanos();
         failedSearchCount = 0;
         for (ModelState model : state.getModels()) {
-            boolean waiting = model.getRetryAgeNanos(Purpose.RESERVE, nowNanos) < 0
-                    || model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) < 0;
+            boolean waiting =
+                    model.isSearchDelayed(Purpose.RESERVE, nowNanos) || model.isSearchDelayed(Purpose.DEMAND, nowNanos);
             failedSearchCount += waiting ? 1 : 0;
         }
     }
@@ -89,12 +86,12 @@ public final class StateWriter {
                 state.getArtifacts().recordPrefetch(worker, artifact, nowNanos);
                 assignments.addPrefetch(worker, artifact);
             }
-            case Action.SetObstacle(ModelState model, Purpose purpose, Obstacle obstacle) -> {
-                long evaluationCount = model.isCritical()
+            case Action.SetPendingCause(ModelState model, Purpose purpose, PendingCause cause) -> {
+                long visitCount = model.isCritical()
                         ? 0
                         : (long) failedSearchCount * state.getOccupancies().size();
-                long delayNanos = Math.max(LOADS.retryNanos(), RETRY_NANOS_PER_EVALUATION * evaluationCount);
-                model.setObstacle(purpose, obstacle, obstacle.isLasting() ? delayNanos : 0, nowNanos);
+                long delayNanos = Math.max(WORK.retryNanos(), WORK.retryNanosPerVisit() * visitCount);
+                model.setPendingCause(purpose, cause, cause.delaysRetry() ? delayNanos : 0, nowNanos);
             }
         }
     }

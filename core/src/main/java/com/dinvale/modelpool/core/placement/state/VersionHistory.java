@@ -60,12 +60,11 @@ final class VersionHistory {
         return failedVersions.contains(version);
     }
 
-    /** {@code onTrial} keeps the outcomes out of the baseline against which a new version is judged. */
-    void recordOutcomes(DigestOutcomes outcomes, boolean onTrial, long nowNanos) {
-        statisticsByDigest
-                .computeIfAbsent(outcomes.getDigest(), _ -> new DigestStatistics())
-                .addOutcomes(outcomes);
-        if (!onTrial) {
+    /** {@code underEvaluation} keeps the outcomes out of the baseline against which a new version is judged. */
+    void recordOutcomes(DigestOutcomes outcomes, boolean underEvaluation, long nowNanos) {
+        statisticsByDigest.put(
+                outcomes.getDigest(), getStatistics(outcomes.getDigest()).addOutcomes(outcomes));
+        if (!underEvaluation) {
             int errorCount = outcomes.getModelFailureCount() + outcomes.getTimeoutCount() + outcomes.getInvalidCount();
             baselineErrors.addCount(errorCount, nowNanos);
             baselineRequests.addCount(errorCount + outcomes.getResultCount(), nowNanos);

@@ -18,6 +18,9 @@ public final class WorkerState {
     /** When each gateway last reported that it has no link to the worker. */
     private final Map<String, Long> missingLinkNanosByGateway = new HashMap<>();
 
+    /** The position in the cluster state's list of workers. */
+    private int index;
+
     private WorkerSpec spec;
     private @Nullable WorkerReport lastReport;
     private long policyRevision;
@@ -106,7 +109,7 @@ public final class WorkerState {
         return !lost && silentNanos < LIVENESS.suspectNanos();
     }
 
-    public boolean isLeaving() {
+    public boolean isDraining() {
         return cordoned || terminating;
     }
 
@@ -117,7 +120,7 @@ public final class WorkerState {
 
     /** Returns whether the worker may get new replicas. */
     public boolean isSchedulable() {
-        return isAssignable() && !isLeaving();
+        return isAssignable() && !isDraining();
     }
 
     /** Returns whether the worker's operator allows the runtime of {@code version}. */
@@ -135,6 +138,14 @@ public final class WorkerState {
     void recordFailure(String model, boolean wasReady, long nowNanos) {
         backoffsByModel.values().removeIf(backoff -> backoff.isExpired(nowNanos));
         backoffsByModel.computeIfAbsent(model, _ -> new Backoff()).recordFailure(wasReady ? 1 : 0, nowNanos);
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    void setIndex(int next) {
+        index = next;
     }
 
     void setCordoned(boolean next) {
@@ -216,11 +227,11 @@ public final class WorkerState {
         linkMissing = missingLinkNanosByGateway.size() > gatewayCount / 2;
     }
 
-    boolean isHeard() {
+    boolean hasRecentMessage() {
         return connected && silentNanos < LIVENESS.lostNanos();
     }
 
-    /** Returns why the worker counts as lost, or null. {@code gatewaysImpaired} excuses missing links. */
+    /** Returns why the worker counts as lost, or null. {@code gatewaysImpaired} means that missing links are ignored. */
     @Nullable
     String findLossCause(boolean gatewaysImpaired, long nowNanos) {
         if (!connected && nowNanos - linkChangeNanos >= LIVENESS.reconnectNanos()) {

@@ -140,7 +140,7 @@ public final class WorkerTracker {
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             worker.updateSilence(gatewayCount, livenessNanos);
-            missingLinkBalance += !worker.isHeard() ? 0 : worker.isLinkMissing() ? 1 : -1;
+            missingLinkBalance += !worker.hasRecentMessage() ? 0 : worker.isLinkMissing() ? 1 : -1;
         }
         gatewaysImpaired = missingLinkBalance > 0;
         for (Occupancy occupancy : state.getOccupancies()) {

@@ -10,16 +10,16 @@ import com.dinvale.modelpool.core.placement.state.ArtifactState;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.DemandEstimator;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Obstacle;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the models without a ready replica for which requests would wait in vain. */
-public final class ColdStarts {
-    private ColdStarts() {}
+/** Finds the models without a ready replica for which requests would wait until their deadline. */
+public final class ColdStartRules {
+    private ColdStartRules() {}
 
     /**
      * Keeps the models that could not start in time from joining the queue for the load budget, so that their requests
@@ -30,13 +30,15 @@ public final class ColdStarts {
         long nowNanos = state.getNanos();
         int queuedCount = 0;
         for (ModelState model : growingModels) {
-            if (model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
+            if (model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                     && state.getReplicas(model).isEmpty()) {
-                // The wait is only an estimate. A busy model gets more of the slack, so that it finds a position.
+                // The wait is only an estimate. A busy model gets more of the slack, so that it is admitted to the
+                // queue.
                 boolean busy = model.getDemand().getRate(DemandEstimator.Rate.OFFERED, nowNanos) >= 1;
-                if (model.getObstacleAgeNanos(Purpose.DEMAND, nowNanos) <= nowNanos - state.getRoundStartNanos()
+                if (model.getPendingNanos(Purpose.DEMAND, nowNanos)
+                                <= nowNanos - state.getRound().startNanos()
                         && state.estimateStartWaitNanos(queuedCount) > getSlackNanos(model) / (busy ? 2 : 4)) {
-                    actions.add(new Action.SetObstacle(model, Purpose.DEMAND, Obstacle.OVERLOADED));
+                    actions.add(new Action.SetPendingCause(model, Purpose.DEMAND, PendingCause.OVERLOADED));
                 } else {
                     queuedCount++;
                 }
@@ -53,8 +55,8 @@ public final class ColdStarts {
     /** Returns whether the model's requests were admitted to wait for its first replica, and can wait longer. */
     static boolean isQueued(ClusterState state, ModelState model) {
         return state.getReplicas(model).isEmpty()
-                && model.getObstacle(Purpose.DEMAND) == Obstacle.DEFERRED
-                && model.getObstacleAgeNanos(Purpose.DEMAND, state.getNanos()) < getSlackNanos(model) * 3 / 4;
+                && model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
+                && model.getPendingNanos(Purpose.DEMAND, state.getNanos()) < getSlackNanos(model) * 3 / 4;
     }
 
     /** Returns the models whose requests the gateways should refuse. */
@@ -88,9 +90,9 @@ public final class ColdStarts {
             return BlockedModel.Cause.LOADS_FAIL;
         }
         // An older outcome says little, so the next request waits for a new search.
-        return model.getRetryAgeNanos(Purpose.DEMAND, nowNanos) >= 0
+        return !model.isSearchDelayed(Purpose.DEMAND, nowNanos)
                 ? null
-                : switch (model.getObstacle(Purpose.DEMAND)) {
+                : switch (model.getPendingCause(Purpose.DEMAND)) {
                     case NONE, DEFERRED -> null;
                     case OVERLOADED -> BlockedModel.Cause.TOO_MANY_LOADS;
                     case FAILING -> BlockedModel.Cause.LOADS_FAIL;

@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
 /** Why a model did not get all the replicas that one {@link Purpose} needs. */
-public enum Obstacle {
+public enum PendingCause {
     NONE,
     /** The round's or a machine's budget is spent. The search is repeated in the next round. */
     DEFERRED,
@@ -12,7 +12,7 @@ public enum Obstacle {
     NO_CAPACITY;
 
     /** Returns whether the search is repeated only after a delay. */
-    public boolean isLasting() {
+    public boolean delaysRetry() {
         return this != NONE && this != DEFERRED;
     }
 }

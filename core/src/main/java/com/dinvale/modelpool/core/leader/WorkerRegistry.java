@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * The workers that gateways dial. It is replicated, because a worker that reaches no controller gets the policy only
  * from gateways, which must therefore find it also after a change of leader.
  */
-final class WorkerRoster {
+final class WorkerRegistry {
     private final Map<String, WorkerAddress> addressesById = new LinkedHashMap<>();
     /** Workers of earlier terms that have not connected in this one. */
     private final Set<String> absentIds;
 
     private final Set<String> changedIds = new LinkedHashSet<>();
 
-    WorkerRoster(List<WorkerAddress> knownWorkers) {
+    WorkerRegistry(List<WorkerAddress> knownWorkers) {
         knownWorkers.forEach(worker -> addressesById.put(worker.getWorkerId(), worker));
         absentIds = new LinkedHashSet<>(addressesById.keySet());
     }
