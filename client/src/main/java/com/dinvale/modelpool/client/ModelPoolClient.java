@@ -131,12 +131,13 @@ public final class ModelPoolClient implements AutoCloseable {
                 ? encoded
                 : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
         long callBytes = (long) message.readableBytes() + BufferBudget.CALL_OVERHEAD_BYTES;
-        if (!budget.tryReserve(callBytes, message.readableBytes(), router.isCritical(request.model()))) {
+        boolean critical = router.isCritical(request.model());
+        if (!budget.tryReserve(callBytes, message.readableBytes(), critical)) {
             return CompletableFuture.completedFuture(new InferenceReply.Overload(
                     router.createFailure(Reason.NO_CAPACITY, request.model(), budget.describeExhaustion())));
         }
         CompletableFuture<InferenceReply> reply = new CompletableFuture<>();
-        reply.whenComplete((value, error) -> budget.release(callBytes));
+        reply.whenComplete((value, error) -> budget.release(callBytes, critical));
         GatewayRequest routed = new GatewayRequest(
                 request.model(),
                 HttpMethod.POST.asciiName(),

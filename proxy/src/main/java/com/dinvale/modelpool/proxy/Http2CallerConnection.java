@@ -7,9 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2Error;
@@ -36,7 +34,7 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
     private final IntObjectMap<StreamRequest> requests = new IntObjectHashMap<>();
 
     static CallerConnection install(CallerChannel caller) {
-        Http2CallerConnection connection = new Builder(caller).build();
+        Http2CallerConnection connection = new Builder(caller).buildConnection();
         caller.channel.pipeline().addLast(connection);
         return connection;
     }
@@ -302,27 +300,19 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
         }
     }
 
-    private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2CallerConnection, Builder> {
+    private static final class Builder extends AbstractBuilder<Http2CallerConnection, Builder> {
         private final CallerChannel caller;
 
         Builder(CallerChannel caller) {
             this.caller = caller;
         }
 
-        @Override
-        protected Http2CallerConnection build() {
-            Http2Connection connection = createConnection(/* server= */ true);
-            connection.remote().maxActiveStreams(MAX_STREAMS);
-            connection(connection);
-            initialSettings(new Http2Settings()
+        Http2CallerConnection buildConnection() {
+            Http2Settings settings = new Http2Settings()
                     .maxConcurrentStreams(MAX_STREAMS)
                     .initialWindowSize(WINDOW_BYTES)
-                    .maxHeaderListSize(MAX_HEADER_BYTES));
-            headerSensitivityDetector((name, value) -> WireHeaders.PUSHBACK.contentEquals(name));
-            // Callers whose deadlines expire reset streams at any rate.
-            decoderEnforceMaxRstFramesPerWindow(0, 0);
-            encoderEnforceMaxRstFramesPerWindow(0, 0);
-            return super.build();
+                    .maxHeaderListSize(MAX_HEADER_BYTES);
+            return buildHandler(/* server= */ true, settings, WireHeaders.PUSHBACK);
         }
 
         @Override

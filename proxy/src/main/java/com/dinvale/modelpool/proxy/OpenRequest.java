@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A caller's request, from its headers until its reply is written. Confined to the thread of its channel. */
 abstract class OpenRequest {
     /** The longest time to send a body or to read a reply, as at a gateway. */
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
     final CallerChannel caller;
     private @Nullable RelayedCall call;
@@ -64,9 +64,7 @@ abstract class OpenRequest {
     }
 
     final void checkTimeout(long nowNanos) {
-        if (call != null) {
-            call.checkUpload(nowNanos, TRANSFER_TIMEOUT.toNanos());
-        } else if (nowNanos - transferStartNanos > TRANSFER_TIMEOUT.toNanos()) {
+        if (call == null && nowNanos - transferStartNanos > TRANSFER_TIMEOUT.toNanos()) {
             abort();
         }
     }

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,6 +48,8 @@ final class RelayedCall implements ReplyListener {
     /** What HTTP/2 counts for each header beside its text. */
     private static final int HEADER_OVERHEAD_BYTES = 32;
 
+    private static final long FIRST_UPLOAD_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final CallerChannel caller;
     private final GatewayRouter router;
     private final Http2Headers headers;
@@ -57,8 +61,11 @@ final class RelayedCall implements ReplyListener {
     private final List<AsciiString> fields = new ArrayList<>();
     private final RequestHead head = new RequestHead();
     private long headerTimeoutNanos = GatewayRequest.NO_TIMEOUT;
-    /** Null once it is no longer being received. */
+    /** Null before its first bytes, and once it is no longer being received. */
     private @Nullable BodyBuffer body;
+
+    /** Null unless the body is being received. */
+    private @Nullable Future<?> uploadTimer;
 
     private @Nullable Runnable cancelAction;
     private boolean critical;
@@ -87,7 +94,7 @@ final class RelayedCall implements ReplyListener {
             local.thenAccept(this::onResponse);
             return;
         }
-        body = new BodyBuffer(caller.context.budget());
+        checkUpload();
         try {
             readHeaders();
         } catch (InvalidInputException | IllegalArgumentException e) {
@@ -139,28 +146,32 @@ final class RelayedCall implements ReplyListener {
 
     /** Copies {@code data}. */
     void appendBody(ByteBuf data) {
-        BodyBuffer received = body;
-        if (received == null || !checkBodySize((long) received.readableBytes() + data.readableBytes())) {
+        if (uploadTimer == null || !checkBodySize((body == null ? 0L : body.readableBytes()) + data.readableBytes())) {
             return;
         }
-        if (grpcInference && !received.isReadable()) {
+        if (grpcInference && body == null) {
             // Protobuf libraries write the model's name first, so the buffers of critical models are open to its call.
             head.readGrpc(data.slice(), headers.get(GRPC_ENCODING));
             if (!head.modelName.isEmpty()) {
                 selectLane();
             }
         }
-        if (!received.tryAppend(data, critical)) {
+        if (body == null) {
+            body = new BodyBuffer(caller.context.budget(), critical);
+        }
+        body.append(data);
+        if (!body.isWithinBudget()) {
             refuse(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
         }
     }
 
     void finishBody() {
-        BodyBuffer received = body;
-        if (received == null) {
+        if (uploadTimer == null) {
             return;
         }
+        BodyBuffer received = body != null ? body : new BodyBuffer(caller.context.budget(), critical);
         body = null;
+        endUpload();
         if (grpcInference && received.numComponents() > 1) {
             head.readGrpc(received, headers.get(GRPC_ENCODING));
         } else if (!grpc && !head.modelName.isEmpty()) {
@@ -177,17 +188,31 @@ final class RelayedCall implements ReplyListener {
         cancelAction = router.startCall(request, this);
     }
 
-    /** Refuses the call if its body is still incomplete after the model's deadline or {@code maxNanos}. */
-    void checkUpload(long nowNanos, long maxNanos) {
-        long timeoutNanos = Math.min(maxNanos, router.getDeadlineNanos(head.modelName));
-        if (body != null && nowNanos - arrivalNanos > timeoutNanos) {
+    /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */
+    private void checkUpload() {
+        long timeoutNanos = Math.min(
+                Math.min(OpenRequest.TRANSFER_TIMEOUT.toNanos(), router.getDeadlineNanos(head.modelName)),
+                Math.min(headerTimeoutNanos, head.timeoutNanos));
+        long ageNanos = System.nanoTime() - arrivalNanos;
+        if (ageNanos >= timeoutNanos) {
             refuse(Reason.NO_CAPACITY, "the body did not arrive within " + timeoutNanos / 1_000_000 + " ms");
+            return;
+        }
+        long delayNanos = Math.min(timeoutNanos - ageNanos, Math.max(ageNanos, FIRST_UPLOAD_CHECK_NANOS));
+        uploadTimer = caller.channel
+                .eventLoop()
+                .schedule(() -> caller.execute(this::onUploadTimer), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void onUploadTimer() {
+        if (uploadTimer != null) {
+            checkUpload();
         }
     }
 
     /** Ends a call that has not been relayed. */
     void refuse(Reason reason, String detail) {
-        releaseBody();
+        endUpload();
         onFailure(router.createFailure(reason, head.modelName, detail));
     }
 
@@ -210,14 +235,18 @@ final class RelayedCall implements ReplyListener {
 
     /** The caller has gone. Does nothing after the reply. */
     void cancel() {
-        releaseBody();
+        endUpload();
         if (!ended && cancelAction != null) {
             cancelAction.run();
         }
         ended = true;
     }
 
-    private void releaseBody() {
+    private void endUpload() {
+        if (uploadTimer != null) {
+            uploadTimer.cancel(false);
+            uploadTimer = null;
+        }
         if (body != null) {
             body.release();
             body = null;

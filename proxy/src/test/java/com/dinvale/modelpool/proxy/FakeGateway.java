@@ -22,6 +22,7 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2PingFrame;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrame;
 import java.util.List;
@@ -41,6 +42,11 @@ final class FakeGateway implements AutoCloseable {
     volatile GatewayDirectory directory =
             GatewayDirectory.newBuilder().setReady(true).build();
     volatile boolean holding;
+    volatile int delayMillis;
+    /** If not null, the body of every result. */
+    volatile byte[] result;
+
+    final AtomicInteger pingCount = new AtomicInteger();
     /** The reason with which requests are refused, or null. */
     volatile String refusal;
     /** Whether refusals say that the gateway is degraded. */
@@ -70,7 +76,13 @@ final class FakeGateway implements AutoCloseable {
                             protected void initChannel(Channel stream) {
                                 stream.pipeline().addLast(new StreamHandler());
                             }
-                        }));
+                        }),
+                        new SimpleChannelInboundHandler<Http2PingFrame>() {
+                            @Override
+                            protected void channelRead0(ChannelHandlerContext context, Http2PingFrame ping) {
+                                pingCount.incrementAndGet();
+                            }
+                        });
     }
 
     /** Blocks the event loop, as SIGSTOP does. */
@@ -142,7 +154,9 @@ final class FakeGateway implements AutoCloseable {
                     }
                 }
                 if (!held) {
-                    writeReply(context, headers.set("modelpool-worker", "worker-7"), body);
+                    ByteBuf content = result == null ? body : Unpooled.wrappedBuffer(result);
+                    headers.set("modelpool-worker", "worker-7");
+                    loop.schedule(delayMillis * 1_000_000L, () -> writeReply(context, headers, content));
                 }
             }
         }

@@ -13,6 +13,7 @@ import com.dinvale.modelpool.client.ModelPoolClient;
 import com.dinvale.modelpool.transport.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -399,9 +401,8 @@ class ProxyTest {
         assertThat(response.headers().firstValue("retry-after")).contains("1");
     }
 
-    @Test
-    void criticalCallsHaveConnectionsAndBuffersOfTheirOwn() {
-        startProxy(first);
+    /** Returns once calls of the critical model use a connection of their own. */
+    private void waitUntilCriticalIsKnown() {
         waitUntil(() -> {
             infer("bulk", "{}");
             infer("critical", "{}");
@@ -410,6 +411,12 @@ class ProxyTest {
                     .connection()
                     .equals(first.arrivals.getFirst().connection());
         });
+    }
+
+    @Test
+    void criticalCallsHaveConnectionsAndBuffersOfTheirOwn() {
+        startProxy(first);
+        waitUntilCriticalIsKnown();
         String megabyte = "x".repeat(1 << 20);
         first.arrivals.clear();
         first.holding = true;
@@ -423,6 +430,48 @@ class ProxyTest {
         assertThat(infer("critical", megabyte).statusCode()).isEqualTo(200);
         assertThat(infer("bulk", "{}").statusCode()).isEqualTo(200);
         first.close();
+    }
+
+    @Test
+    void deliversResultsThatExceedItsBuffersWithoutHoldingThemAll() throws IOException {
+        startProxy(first);
+        waitUntilCriticalIsKnown();
+        first.result = new byte[BUFFER_BYTES];
+        first.delayMillis = 500;
+        List<Socket> sockets = new ArrayList<>();
+        for (int count = 0; count < 6; count++) {
+            sockets.add(new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort()));
+            sockets.getLast().setSoTimeout((int) TIMEOUT.toMillis());
+            sockets.getLast()
+                    .getOutputStream()
+                    .write("POST /v2/models/bulk/infer HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(ISO_8859_1));
+        }
+        waitUntil(() -> readMetric("buffered_bytes") > BUFFER_BYTES);
+        first.result = null;
+        assertThat(infer("critical", "{}").statusCode()).isEqualTo(200);
+        assertThat(readMetric("buffered_bytes")).isLessThan(2.5 * BUFFER_BYTES);
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(sockets.stream()
+                            .map(socket -> executor.submit(() -> {
+                                try (socket) {
+                                    return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+                                }
+                            }))
+                            .toList())
+                    .allSatisfy(byteCount -> assertThat(byteCount.get()).isGreaterThan(BUFFER_BYTES));
+        }
+        assertThat(readMetric("own_replies")).isZero();
+    }
+
+    @Test
+    void sendsFewPingsWhileCallsTakeTheirUsualTime() {
+        startProxy(first);
+        first.delayMillis = 200;
+        infer("bulk", "{}");
+        first.pingCount.set(0);
+        IntStream.range(0, 5).forEach(index -> infer("bulk", "{}"));
+        // A ping after every 10 ms of silence would be about 70.
+        assertThat(first.pingCount).hasValueLessThan(20);
     }
 
     @Test

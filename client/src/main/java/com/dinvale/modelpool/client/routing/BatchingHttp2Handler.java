@@ -1,14 +1,18 @@
 package com.dinvale.modelpool.client.routing;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2LocalFlowController;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.AsciiString;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +28,6 @@ public abstract class BatchingHttp2Handler extends Http2ConnectionHandler {
     protected BatchingHttp2Handler(
             Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
         super(decoder, encoder, settings, /* decoupleCloseAndGoAway= */ true);
-    }
-
-    /** Creates the state of a connection whose streams take turns, a full frame each. */
-    public static Http2Connection createConnection(boolean server) {
-        Http2Connection connection = new DefaultHttp2Connection(server);
-        UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
-        distributor.minAllocationChunk(16 << 10);
-        connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
-        return connection;
     }
 
     protected final boolean hasChannel() {
@@ -71,5 +66,35 @@ public abstract class BatchingHttp2Handler extends Http2ConnectionHandler {
     private void flushWrites() {
         flushScheduled = false;
         flush(getContext());
+    }
+
+    /** Builds a handler whose streams take turns, a full frame each, and may be reset at any rate. */
+    protected abstract static class AbstractBuilder<T extends BatchingHttp2Handler, B extends AbstractBuilder<T, B>>
+            extends AbstractHttp2ConnectionHandlerBuilder<T, B> {
+        /** {@code varyingHeader} differs in every message, so indexing it would evict the fields that repeat. */
+        protected final T buildHandler(boolean server, Http2Settings settings, AsciiString varyingHeader) {
+            Http2Connection connection = new DefaultHttp2Connection(server);
+            UniformStreamByteDistributor distributor = new UniformStreamByteDistributor(connection);
+            distributor.minAllocationChunk(Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+            connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
+            // A stream that waits for buffers must not hold back the others.
+            connection
+                    .local()
+                    .flowController(new DefaultHttp2LocalFlowController(
+                            connection,
+                            DefaultHttp2LocalFlowController.DEFAULT_WINDOW_UPDATE_RATIO,
+                            /* autoRefillConnectionWindow= */ true));
+            Long maxStreamCount = settings.maxConcurrentStreams();
+            if (maxStreamCount != null) {
+                connection.remote().maxActiveStreams(maxStreamCount.intValue());
+            }
+            connection(connection);
+            initialSettings(settings);
+            headerSensitivityDetector((name, value) -> varyingHeader.contentEquals(name));
+            // A gateway resets every request that it refuses early, and a caller every one whose deadline expires.
+            decoderEnforceMaxRstFramesPerWindow(0, 0);
+            encoderEnforceMaxRstFramesPerWindow(0, 0);
+            return build();
+        }
     }
 }

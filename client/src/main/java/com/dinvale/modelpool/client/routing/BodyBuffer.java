@@ -12,32 +12,45 @@ public final class BodyBuffer extends CompositeByteBuf {
     private static final int MAX_CHUNK_BYTES = 64 << 10;
 
     private final BufferBudget budget;
+    private final boolean critical;
     private long reservedBytes;
+    private boolean overdrawn;
 
-    public BodyBuffer(BufferBudget budget) {
+    public BodyBuffer(BufferBudget budget, boolean critical) {
         super(ByteBufAllocator.DEFAULT, /* direct= */ true, Integer.MAX_VALUE);
         this.budget = budget;
+        this.critical = critical;
     }
 
-    /** Copies {@code data}, or returns false if the budget has no room for it. */
-    public boolean tryAppend(ByteBuf data, boolean critical) {
+    /** Copies {@code data}, also beyond the budget. */
+    public void append(ByteBuf data) {
         int missingBytes = data.readableBytes() - writableBytes();
         if (missingBytes > 0) {
             int chunkBytes = Math.max(missingBytes, Math.min(capacity(), MAX_CHUNK_BYTES));
             long addedBytes = (long) chunkBytes + (capacity() == 0 ? BufferBudget.CALL_OVERHEAD_BYTES : 0);
-            if (!budget.tryReserve(addedBytes, (long) capacity() + missingBytes, critical)) {
-                return false;
-            }
+            budget.reserve(addedBytes, critical);
             reservedBytes += addedBytes;
             capacity(capacity() + chunkBytes);
         }
         writeBytes(data, data.readerIndex(), data.readableBytes());
-        return true;
+    }
+
+    public boolean isWithinBudget() {
+        return budget.isWithinLimit(readableBytes(), critical);
+    }
+
+    /** Whether this is, until its release, the one reply that may exceed the budget. */
+    boolean tryOverdraw() {
+        overdrawn = overdrawn || budget.getOverdraft(critical).compareAndSet(false, true);
+        return overdrawn;
     }
 
     @Override
     protected void deallocate() {
-        budget.release(reservedBytes);
+        budget.release(reservedBytes, critical);
+        if (overdrawn) {
+            budget.getOverdraft(critical).set(false);
+        }
         super.deallocate();
     }
 }

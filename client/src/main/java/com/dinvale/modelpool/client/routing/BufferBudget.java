@@ -1,8 +1,13 @@
 package com.dinvale.modelpool.client.routing;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes of the requests and replies in progress, and keeps a part for critical models. Thread-safe. */
+/**
+ * Bounds the bytes of the requests and replies in progress, and keeps a part for critical models. A request that does
+ * not fit is refused. A reply has been computed, so it waits instead, and one at a time may exceed the limit, since the
+ * requests that fill the budget are released only after their replies. Thread-safe.
+ */
 public final class BufferBudget {
     /** Larger bodies use a connection and a share of the budget apart from the others. */
     public static final int MAX_SMALL_BYTES = 64 << 10;
@@ -12,6 +17,9 @@ public final class BufferBudget {
 
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
+    private final AtomicLong criticalBytes = new AtomicLong();
+    private final AtomicBoolean criticalOverdraft = new AtomicBoolean();
+    private final AtomicBoolean sharedOverdraft = new AtomicBoolean();
 
     public BufferBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -19,16 +27,33 @@ public final class BufferBudget {
 
     /** Reserves {@code addedBytes} for a body that then has {@code bodyBytes}. */
     public boolean tryReserve(long addedBytes, long bodyBytes, boolean critical) {
-        int eighths = critical ? 8 : bodyBytes <= MAX_SMALL_BYTES ? 7 : 6;
-        if (reservedBytes.addAndGet(addedBytes) <= limitBytes / 8 * eighths) {
+        reserve(addedBytes, critical);
+        if (isWithinLimit(bodyBytes, critical)) {
             return true;
         }
-        release(addedBytes);
+        release(addedBytes, critical);
         return false;
     }
 
-    public void release(long byteCount) {
-        reservedBytes.addAndGet(-byteCount);
+    void reserve(long byteCount, boolean critical) {
+        reservedBytes.addAndGet(byteCount);
+        if (critical) {
+            criticalBytes.addAndGet(byteCount);
+        }
+    }
+
+    public void release(long byteCount, boolean critical) {
+        reserve(-byteCount, critical);
+    }
+
+    boolean isWithinLimit(long bodyBytes, boolean critical) {
+        int eighths = critical ? 8 : bodyBytes <= MAX_SMALL_BYTES ? 7 : 6;
+        return reservedBytes.get() <= limitBytes / 8 * eighths || (critical && criticalBytes.get() <= limitBytes / 8);
+    }
+
+    /** Returns the flag that is set while a reply of this priority may exceed the limit. */
+    AtomicBoolean getOverdraft(boolean critical) {
+        return critical ? criticalOverdraft : sharedOverdraft;
     }
 
     public long getReservedBytes() {

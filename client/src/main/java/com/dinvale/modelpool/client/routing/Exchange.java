@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -7,7 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 stream to a gateway, with the response so far. Unless it is cancelled, it gets one callback. */
 abstract class Exchange {
+    /** Above a gateway's limit on a reply. */
+    static final int MAX_RESPONSE_BYTES = 2 * ModelSchema.MAX_REQUEST_BYTES;
+
     int streamId;
+
+    /** Bytes that were read, but not yet returned to the stream's window. */
+    private int withheldBytes;
 
     private final BufferBudget budget;
     private final boolean critical;
@@ -25,9 +32,9 @@ abstract class Exchange {
     /** The stream has ended without a response. */
     abstract void onLost(String cause, boolean reachedGateway);
 
-    /** The response does not fit the buffer budget. */
-    void onOverflow() {
-        onLost(budget.describeExhaustion(), true);
+    /** Returns the time within which the response normally arrives; 0 if that is unknown. */
+    long getExpectedNanos() {
+        return 0;
     }
 
     final void readHeaders(Http2Headers block) {
@@ -38,12 +45,27 @@ abstract class Exchange {
         }
     }
 
-    /** Returns false if the buffer budget has no room for {@code data}. */
-    final boolean readData(ByteBuf data) {
+    /** Returns false if the response exceeds {@link #MAX_RESPONSE_BYTES}. */
+    final boolean readData(ByteBuf data, int paddingBytes) {
         if (body == null) {
-            body = new BodyBuffer(budget);
+            body = new BodyBuffer(budget, critical);
         }
-        return body.tryAppend(data, critical);
+        withheldBytes += data.readableBytes() + paddingBytes;
+        body.append(data);
+        return body.readableBytes() <= MAX_RESPONSE_BYTES;
+    }
+
+    /** Returns the bytes by which the stream's window may grow; none while the response must wait for buffers. */
+    final int takeWindowCredit() {
+        // A response that fits its first window needs no credit, and must not take the overdraft from one that does.
+        if (body == null
+                || body.readableBytes() < GatewayConnection.STREAM_WINDOW_BYTES / 2
+                || !(body.isWithinBudget() || body.tryOverdraw())) {
+            return 0;
+        }
+        int creditBytes = withheldBytes;
+        withheldBytes = 0;
+        return creditBytes;
     }
 
     final void finishResponse() {

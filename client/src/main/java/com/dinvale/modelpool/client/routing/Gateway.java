@@ -23,8 +23,7 @@ final class Gateway {
     private static final long MAX_RECONNECT_MILLIS = 1000;
 
     /** What the gateways of a lane share. */
-    record Context(
-            EventLoop loop, PauseAwareClock clock, Connector connector, SlownessDetector detector, Runnable onChange) {}
+    record Context(EventLoop loop, PauseAwareClock clock, Connector connector, Runnable onChange) {}
 
     private final Context context;
     private final Address address;
@@ -46,8 +45,8 @@ final class Gateway {
         this.address = address;
         scheme = AsciiString.of(context.connector().usesTls() ? "https" : "http");
         authority = AsciiString.of(address.toString());
-        small = new ConnectionSlot(true);
-        large = new ConnectionSlot(false);
+        small = new ConnectionSlot();
+        large = new ConnectionSlot();
     }
 
     Address getAddress() {
@@ -106,15 +105,12 @@ final class Gateway {
                 : small.connection.canSend() ? small.connection : null;
     }
 
-    void sendPing() {
-        small.connection.sendPing();
-    }
-
     /** Returns whether any connection awaits an answer. */
     boolean checkSilence() {
         connections.removeIf(GatewayConnection::isClosed);
         boolean waiting = false;
         for (int index = 0; index < connections.size(); index++) {
+            connections.get(index).resumeResponses();
             waiting |= connections.get(index).checkSilence();
         }
         if (isSilent()) {
@@ -132,16 +128,12 @@ final class Gateway {
 
     /** Keeps one connection open. */
     private final class ConnectionSlot implements GatewayConnection.Listener {
-        /** The pings of large requests wait behind their bytes, so they do not measure the gateway. */
-        private final boolean measuresPings;
-
         private GatewayConnection connection;
         private long reconnectMillis = MIN_RECONNECT_MILLIS;
         private long openedNanos;
         private boolean established;
 
-        ConnectionSlot(boolean measuresPings) {
-            this.measuresPings = measuresPings;
+        ConnectionSlot() {
             connection = openConnection();
         }
 
@@ -195,13 +187,6 @@ final class Gateway {
         private void reconnect() {
             if (!removed) {
                 connection = openConnection();
-            }
-        }
-
-        @Override
-        public void onPingAnswered(long roundTripNanos) {
-            if (measuresPings) {
-                context.detector().recordPing(address, roundTripNanos, System.nanoTime());
             }
         }
     }

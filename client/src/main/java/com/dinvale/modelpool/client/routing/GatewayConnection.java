@@ -3,7 +3,6 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.PauseAwareClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2Error;
@@ -25,13 +24,14 @@ final class GatewayConnection extends BatchingHttp2Handler {
     /** A connection is replaced before its stream ids run out. */
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 16;
 
+    /** What a response may hold before the buffer budget has a say. It allows 100 MB/s at a round trip of 5 ms. */
+    static final int STREAM_WINDOW_BYTES = 1 << 20;
+
     interface Listener {
         void onEstablished();
 
         /** The connection takes no more requests, so it needs a successor. */
         void onRetired(String cause);
-
-        void onPingAnswered(long roundTripNanos);
     }
 
     private final Listener listener;
@@ -48,7 +48,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
     private long roundTripNanos;
 
     static GatewayConnection create(Listener listener, PauseAwareClock clock) {
-        return new Builder(listener, clock).build();
+        return new Builder(listener, clock).buildConnection();
     }
 
     private GatewayConnection(
@@ -106,10 +106,38 @@ final class GatewayConnection extends BatchingHttp2Handler {
         silenceNanos = pingPending ? quietNanos - 4 * roundTripNanos : 0;
         if (silenceNanos > THRESHOLDS.closeAfterNanos()) {
             retire("no reply to a ping");
-        } else if (quietNanos >= THRESHOLDS.pingAfterNanos()) {
+        } else if (quietNanos >= THRESHOLDS.pingAfterNanos() && expectsResponseWithin(quietNanos)) {
             sendPing();
         }
         return true;
+    }
+
+    /** By Little's law. Otherwise a caller with few calls to each gateway would send several pings per call. */
+    private boolean expectsResponseWithin(long quietNanos) {
+        double expectedCount = 0;
+        for (Exchange exchange : exchanges.values()) {
+            expectedCount += (double) quietNanos / exchange.getExpectedNanos();
+        }
+        return expectedCount >= 1;
+    }
+
+    /** Lets the responses that have waited for buffers go on. */
+    void resumeResponses() {
+        for (Exchange exchange : exchanges.values()) {
+            int creditBytes = exchange.takeWindowCredit();
+            if (creditBytes > 0) {
+                executeLater(() -> returnWindowCredit(exchange.streamId, creditBytes));
+            }
+        }
+    }
+
+    private void returnWindowCredit(int streamId, int creditBytes) {
+        try {
+            decoder().flowController().consumeBytes(connection().stream(streamId), creditBytes);
+            scheduleFlush();
+        } catch (Http2Exception e) {
+            closeConnection(describeError(e));
+        }
     }
 
     @Override
@@ -217,7 +245,10 @@ final class GatewayConnection extends BatchingHttp2Handler {
     /** Does nothing while the previous ping is unanswered. */
     void sendPing() {
         if (established && !closed && !pingPending) {
-            startWaiting();
+            // Silence before the ping counts only as far as it would on a busy connection.
+            quietSinceNanos = isWaiting()
+                    ? Math.max(quietSinceNanos, clock.getNanos() - THRESHOLDS.pingAfterNanos())
+                    : clock.getNanos();
             pingPending = true;
             encoder()
                     .writePing(
@@ -260,20 +291,22 @@ final class GatewayConnection extends BatchingHttp2Handler {
             long sampleNanos = clock.getNanos() - sentNanos;
             roundTripNanos =
                     roundTripNanos == 0 ? sampleNanos : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 4);
-            listener.onPingAnswered(sampleNanos);
         }
 
         @Override
         public int onDataRead(
                 ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
             Exchange exchange = exchanges.get(streamId);
-            if (exchange != null && !exchange.readData(data)) {
+            if (exchange == null) {
+                return data.readableBytes() + padding;
+            }
+            if (!exchange.readData(data, padding)) {
                 cancelExchange(exchange);
-                exchange.onOverflow();
-            } else if (exchange != null && endOfStream) {
+                exchange.onLost("the response exceeds " + Exchange.MAX_RESPONSE_BYTES + " bytes", true);
+            } else if (endOfStream) {
                 finishExchange(exchange);
             }
-            return data.readableBytes() + padding;
+            return exchange.takeWindowCredit();
         }
 
         @Override
@@ -318,7 +351,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
         }
     }
 
-    private static final class Builder extends AbstractHttp2ConnectionHandlerBuilder<GatewayConnection, Builder> {
+    private static final class Builder extends AbstractBuilder<GatewayConnection, Builder> {
         private final Listener listener;
         private final PauseAwareClock clock;
 
@@ -327,16 +360,9 @@ final class GatewayConnection extends BatchingHttp2Handler {
             this.clock = clock;
         }
 
-        @Override
-        protected GatewayConnection build() {
-            connection(createConnection(/* server= */ false));
-            initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES));
-            // The timeout differs in every request, so indexing it would evict the fields that repeat.
-            headerSensitivityDetector((name, value) -> WireHeaders.TIMEOUT.contentEquals(name));
-            // A gateway resets the stream of every request that it refuses before the end of the body.
-            decoderEnforceMaxRstFramesPerWindow(0, 0);
-            encoderEnforceMaxRstFramesPerWindow(0, 0);
-            return super.build();
+        GatewayConnection buildConnection() {
+            Http2Settings settings = new Http2Settings().pushEnabled(false).initialWindowSize(STREAM_WINDOW_BYTES);
+            return buildHandler(/* server= */ false, settings, WireHeaders.TIMEOUT);
         }
 
         @Override

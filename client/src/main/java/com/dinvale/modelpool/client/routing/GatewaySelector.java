@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateways that one lane sends calls to. Confined to the lane's event loop. */
 final class GatewaySelector {
-    /** Suspected gateways are pinged in one of this many checks, at random, so that no period of theirs is missed. */
-    private static final int CHECKS_PER_PING = 6;
-
     /** From best to worst. */
     enum Condition {
         HEALTHY,
@@ -94,21 +91,6 @@ final class GatewaySelector {
 
     boolean isConnecting() {
         return gateways.stream().anyMatch(Gateway::isConnecting);
-    }
-
-    /** Pings the suspected gateways, and for comparison one more. */
-    void pingSuspects() {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        if (random.nextInt(CHECKS_PER_PING) != 0) {
-            return;
-        }
-        long nowNanos = System.nanoTime();
-        for (Gateway gateway : gateways) {
-            if (detector.isSuspected(gateway.getAddress(), nowNanos)) {
-                gateway.sendPing();
-                gateways.get(random.nextInt(gateways.size())).sendPing();
-            }
-        }
     }
 
     String describeGateways() {

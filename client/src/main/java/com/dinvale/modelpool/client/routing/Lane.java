@@ -51,8 +51,7 @@ final class Lane {
         this.profiles = profiles;
         clock = new PauseAwareClock(System::nanoTime, CHECK_PERIOD_NANOS);
         discovery = new GatewayDiscovery(
-                new Gateway.Context(
-                        loop, clock, settings.connector(), detector, () -> loop.execute(this::onConnectionChanged)),
+                new Gateway.Context(loop, clock, settings.connector(), () -> loop.execute(this::onConnectionChanged)),
                 selector);
         callContext = new RoutedCall.Context(
                 loop,
@@ -186,9 +185,6 @@ final class Lane {
 
     private void checkProgress() {
         checkScheduled = false;
-        if (!calls.isEmpty()) {
-            selector.pingSuspects();
-        }
         boolean waiting = discovery.checkSilence();
         checkCalls();
         if (waiting || !calls.isEmpty()) {

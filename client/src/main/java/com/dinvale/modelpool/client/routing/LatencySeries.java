@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Latencies that would be alike at equal gateways: those of one model's results, or of pings. */
+/** Latencies that would be alike at equal gateways: those of one model's results. */
 final class LatencySeries {
     private static final double GAIN = 1.0 / 16;
 
@@ -50,6 +50,11 @@ final class LatencySeries {
     /** Returns 0 before the first result. */
     long getMeanNanos() {
         return (long) meanNanos;
+    }
+
+    /** Returns the latency that most results stay below; 0 before the first. */
+    long getUsualNanos() {
+        return (long) (meanNanos + 2 * deviationNanos);
     }
 
     /** Whether an attempt of this age already is the strongest evidence that one sample can be. */

@@ -381,8 +381,8 @@ final class RoutedCall {
         }
 
         @Override
-        void onOverflow() {
-            endWithoutResult(context.settings().budget().describeExhaustion());
+        long getExpectedNanos() {
+            return Math.min(model.latencies.getUsualNanos(), 2 * getSilenceLimitNanos());
         }
     }
 }

@@ -18,18 +18,13 @@ final class SlownessDetector {
 
     private static final class Evidence {
         final Address gateway;
-        double callUnits;
-        /** Apart from the calls, because prompt pings do not refute slow calls. */
-        double pingUnits;
-
-        long suspicionEndNanos;
+        double units;
         long avoidanceEndNanos;
         long avoidanceNanos;
         long lastSlowNanos;
 
         Evidence(Address gateway, long nowNanos) {
             this.gateway = gateway;
-            suspicionEndNanos = nowNanos;
             avoidanceEndNanos = nowNanos;
         }
 
@@ -40,7 +35,6 @@ final class SlownessDetector {
 
     private final Map<Address, Evidence> evidenceByGateway = new HashMap<>();
     private final List<Evidence> rotation = new ArrayList<>();
-    private final LatencySeries pings = new LatencySeries();
     private int referenceIndex;
     private long avoidanceCount;
 
@@ -59,12 +53,6 @@ final class SlownessDetector {
         return evidence != null && evidence.isAvoided(nowNanos);
     }
 
-    /** Whether pings should test the gateway, because calls may be too rare to do so. */
-    boolean isSuspected(Address gateway, long nowNanos) {
-        Evidence evidence = evidenceByGateway.get(gateway);
-        return evidence != null && (nowNanos - evidence.suspicionEndNanos < 0 || evidence.isAvoided(nowNanos));
-    }
-
     long getAvoidanceCount() {
         return avoidanceCount;
     }
@@ -72,23 +60,16 @@ final class SlownessDetector {
     void recordCall(Address gateway, LatencySeries series, long latencyNanos, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
         if (evidence != null) {
-            evidence.callUnits = addSample(evidence, evidence.callUnits, series, latencyNanos, nowNanos);
+            evidence.units = addSample(evidence, series, latencyNanos, nowNanos);
         }
     }
 
-    void recordPing(Address gateway, long latencyNanos, long nowNanos) {
-        Evidence evidence = evidenceByGateway.get(gateway);
-        if (evidence != null) {
-            evidence.pingUnits = addSample(evidence, evidence.pingUnits, pings, latencyNanos, nowNanos);
-        }
-    }
-
-    /** Returns the sum that follows {@code units}. */
-    private double addSample(Evidence evidence, double units, LatencySeries series, long latencyNanos, long nowNanos) {
+    /** Returns the new sum. */
+    private double addSample(Evidence evidence, LatencySeries series, long latencyNanos, long nowNanos) {
         LatencySeries.Recent reference = findReference(evidence.gateway, series, nowNanos);
         series.recordSample(evidence.gateway, latencyNanos);
         if (reference == null) {
-            return units;
+            return evidence.units;
         }
         double unitNanos =
                 Math.max(THRESHOLDS.computeMinUnitNanos((double) reference.lastNanos), 2 * reference.jitterNanos);
@@ -96,10 +77,7 @@ final class SlownessDetector {
                 (latencyNanos - reference.lastNanos) / unitNanos,
                 -THRESHOLDS.maxSampleUnits(),
                 THRESHOLDS.maxSampleUnits());
-        if (sampleUnits > 1) {
-            evidence.suspicionEndNanos = nowNanos + THRESHOLDS.minAvoidanceNanos() / 2;
-        }
-        double sum = Math.max(0, units + sampleUnits - THRESHOLDS.toleratedUnits());
+        double sum = Math.max(0, evidence.units + sampleUnits - THRESHOLDS.toleratedUnits());
         if (sum < THRESHOLDS.slowUnits()) {
             return sum;
         }

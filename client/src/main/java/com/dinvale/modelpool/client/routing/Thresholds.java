@@ -6,7 +6,7 @@ import java.time.Duration;
  * When a caller gives up on a gateway. journal/gateway-selection.md has the measurements.
  *
  * @param checkPeriodNanos how often calls and connections are examined while any is waiting
- * @param pingAfterNanos the silence after which a connection with requests is pinged; a busy one never is
+ * @param pingAfterNanos the least silence after which a connection with requests is pinged; a busy one never is
  * @param minSilenceNanos the silence, beyond four round trips, after which a connection gets no new calls and calls
  *     with the shortest timeouts are hedged; above a gateway's collection pauses
  * @param maxSilenceNanos the silence after which calls with the longest timeouts are hedged too

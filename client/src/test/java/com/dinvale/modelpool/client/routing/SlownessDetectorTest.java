@@ -119,19 +119,4 @@ class SlownessDetectorTest {
         }
         assertThat(detector.getAvoidanceCount()).isGreaterThanOrEqualTo(2);
     }
-
-    @Test
-    void pingsConfirmASuspicionThatOneCallHasRaised() {
-        addGateways(2);
-        sendCalls(100, 1, ModelLatency.STEADY, (index, now) -> 0);
-        assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis))).isFalse();
-        detector.recordCall(gateways.get(0), series, toNanos(55), toNanos(nowMillis));
-        for (int count = 0; count < 10; count++, nowMillis += 30) {
-            assertThat(detector.isSuspected(gateways.get(0), toNanos(nowMillis)))
-                    .isTrue();
-            detector.recordPing(gateways.get(1), toNanos(0.2), toNanos(nowMillis));
-            detector.recordPing(gateways.get(0), toNanos(20), toNanos(nowMillis));
-        }
-        assertThat(isAvoided(0)).isTrue();
-    }
 }
