@@ -2,12 +2,13 @@
 
 import json
 import os
+import random
 import re
 import struct
 import subprocess
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,6 +18,7 @@ REST_HTTP2 = "rest-http2"
 # A result of the synthetic model, without the model name. The times in it vary by a few bytes.
 GRPC_RESULT_BYTES = 371
 TLS_SETUP_SECONDS = 1.5
+MAX_STAGGER_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -31,7 +33,11 @@ class Server:
 
 @dataclass(frozen=True)
 class Load:
-    """What h2load sends. A rate of 0 is a closed loop."""
+    """What h2load sends. A rate of 0 is a closed loop.
+
+    One h2load process paces its connections in step, so each 10 ms of load arrives as one burst unless TLS handshakes
+    stagger them. With staggered, every connection has a process, and so a phase, of its own.
+    """
 
     protocol: str
     model: str
@@ -39,6 +45,7 @@ class Load:
     in_flight: int = 128
     rate: int = 0
     grpc_connections: int = 8
+    staggered: bool = False
 
 
 @dataclass(frozen=True)
@@ -106,39 +113,44 @@ def run_load(server: Server, load: Load, seconds: float, cpus: str) -> Measureme
     url, headers, body = create_request(server, load)
     http2 = load.protocol in ("grpc", REST_HTTP2)
     connections = min(load.grpc_connections, load.in_flight) if http2 else load.in_flight
-    with tempfile.TemporaryDirectory() as directory:
-        body_file, log_file = Path(directory, "body"), Path(directory, "log")
+    process_count = connections if load.staggered else 1
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
+        body_file = Path(directory, "body")
         body_file.write_bytes(body)
-        command = ["taskset", "-c", cpus, "h2load", url, f"--data={body_file}", f"--log-file={log_file}"]
+        log_files = [Path(directory, f"log-{index}") for index in range(process_count)]
+        command = ["taskset", "-c", cpus, "h2load", url, f"--data={body_file}"]
         command += [
             f"--duration={seconds * 1000:.0f}ms",
-            f"--clients={connections}",
-            f"--threads={min(connections, 3)}",
+            f"--clients={connections // process_count}",
+            f"--threads={min(connections // process_count, 3)}",
         ]
         command += [f"--max-concurrent-streams={load.in_flight // connections}"] if http2 else ["--h1"]
         command += [f"--header={header}" for header in headers]
         command += [f"--rps={load.rate / connections}"] if load.rate else []
         # Connections are established before the measured interval.
-        setup_seconds = TLS_SETUP_SECONDS if server.scheme == "https" else 0
+        setup_seconds = TLS_SETUP_SECONDS if server.scheme == "https" or load.staggered else 0
         command += [f"--warm-up-time={setup_seconds * 1000:.0f}ms"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
-            try:
-                time.sleep(setup_seconds)
-                cpu_seconds = read_cpu_seconds(server.pid)
-                # h2load never ends if a connection is established after its duration.
-                output = process.communicate(timeout=seconds + 20)[0]
-                cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
-            finally:
-                process.kill()
-        if process.returncode != 0:
+        processes = []
+        for log_file in log_files:
+            arguments = [*command, f"--log-file={log_file}"]
+            process = subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+            time.sleep(random.uniform(0, MAX_STAGGER_SECONDS) if load.staggered else 0)
+        time.sleep(setup_seconds)
+        cpu_seconds = read_cpu_seconds(server.pid)
+        # h2load never ends if a connection is established after its duration.
+        output = "".join(process.communicate(timeout=seconds + 20)[0] for process in processes)
+        cpu_seconds = read_cpu_seconds(server.pid) - cpu_seconds
+        if any(process.returncode != 0 for process in processes):
             raise RuntimeError(f"h2load failed:\n{output}")
-        rows = [line.split("\t") for line in log_file.read_text().splitlines()]
-    data_bytes = re.search(r"\((\d+)\) data", output)
-    if not rows or data_bytes is None:
+        rows = [line.split("\t") for log_file in log_files for line in log_file.read_text().splitlines()]
+    data_bytes = sum(map(int, re.findall(r"\((\d+)\) data", output)))
+    if not rows:
         raise RuntimeError(f"h2load completed no request:\n{output}")
     if load.protocol == "grpc":
         # Only a result has a message, whose size is fixed. h2load also counts the bytes of the set-up time.
-        result_count = int(data_bytes[1]) / (GRPC_RESULT_BYTES + len(load.model)) * seconds / (seconds + setup_seconds)
+        result_count = data_bytes / (GRPC_RESULT_BYTES + len(load.model)) * seconds / (seconds + setup_seconds)
     else:
         result_count = sum(row[1] == "200" for row in rows)
     latencies = sorted(int(row[2]) / 1000 for row in rows)

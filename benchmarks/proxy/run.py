@@ -112,9 +112,9 @@ def measure_cost(pool: Pool) -> None:
     endpoints = {"direct": Endpoint(gateway["pid"], next(ports), next(ports), pool.authority_file)}
     endpoints |= {"haproxy": haproxy, "proxy": proxy}
     loads = [
-        Load("grpc", "instant", in_flight=120, rate=3000, grpc_connections=30),
-        Load("rest-json", "instant", in_flight=30, rate=3000),
-        Load("grpc", "instant", 100_000, in_flight=32, rate=750),
+        Load("grpc", "instant", in_flight=120, rate=3000, grpc_connections=30, staggered=True),
+        Load("rest-json", "instant", in_flight=30, rate=3000, staggered=True),
+        Load("grpc", "instant", 100_000, in_flight=32, rate=750, staggered=True),
     ]
     warm_up(pool, proxy, loads)
     for load in loads:

@@ -75,13 +75,13 @@ public final class ModelPoolClient implements AutoCloseable {
         router = new GatewayRouter(settings, loopGroup.next(), loopGroup.next(), List.of());
         WireFormat.decodeSamples();
         router.awaitFirstConnection();
-        if (!warmedUp && builder.warmupLimit.isPositive()) {
-            warmedUp = warmUp(builder.warmupLimit);
+        if (!warmedUp && builder.warmUpLimit.isPositive()) {
+            warmedUp = warmUp(builder.warmUpLimit);
         }
     }
 
     boolean warmUp(Duration timeLimit) {
-        return ClientWarmup.runWarmup(
+        return ClientWarmUp.runWarmUp(
                 request -> startAsyncCall(request, WireFormat.HEALTH_PATH, Thread::startVirtualThread), timeLimit);
     }
 
@@ -180,7 +180,7 @@ public final class ModelPoolClient implements AutoCloseable {
         private boolean retryOverloads = true;
         private boolean discovery = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
-        private Duration warmupLimit = Duration.ofSeconds(2);
+        private Duration warmUpLimit = Duration.ofSeconds(2);
 
         private Builder(List<Address> addresses) {
             if (addresses.isEmpty()) {
@@ -235,7 +235,7 @@ public final class ModelPoolClient implements AutoCloseable {
          * first calls are slow. Default: 2 s.
          */
         public Builder setWarmupLimit(Duration limit) {
-            warmupLimit = limit;
+            warmUpLimit = limit;
             return this;
         }
 

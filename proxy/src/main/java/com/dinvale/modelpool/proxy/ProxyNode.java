@@ -98,7 +98,7 @@ public final class ProxyNode implements RunningNode {
                 !settings.allowAnonymous() && !listenAddress.getAddress().isLoopbackAddress(),
                 new AtomicInteger());
         router.awaitFirstConnection();
-        if (settings.warmupLimit().isPositive()) {
+        if (settings.warmUpLimit().isPositive()) {
             warmUp();
         }
         Transport transport = new Transport(acceptLoop, settings.security());
@@ -120,7 +120,7 @@ public final class ProxyNode implements RunningNode {
                 Http2CallerConnection::install)) {
             ModelPoolClient.builder(List.of(new Address(loopback.host(), listener.getPort())))
                     .setDiscovery(false)
-                    .setWarmupLimit(settings.warmupLimit())
+                    .setWarmupLimit(settings.warmUpLimit())
                     .build()
                     .close();
         }

@@ -27,4 +27,4 @@ public record ProxySettings(
         int bulkThreadCount,
         long bufferLimitBytes,
         Duration drainTimeout,
-        Duration warmupLimit) {}
+        Duration warmUpLimit) {}

@@ -98,7 +98,7 @@ public final class ProxyCommand implements Callable<Integer> {
             names = "--warm-up-limit",
             paramLabel = "DURATION",
             description = "Longest time spent on compiling the request path before the ports open (default: 3s).")
-    Duration warmupLimit = Duration.ofSeconds(3);
+    Duration warmUpLimit = Duration.ofSeconds(3);
 
     @Option(names = "--process-group", description = "Lead a new process group.")
     boolean processGroup;
@@ -132,7 +132,7 @@ public final class ProxyCommand implements Callable<Integer> {
                 bulkThreadCount,
                 bufferLimitBytes,
                 drainTimeout,
-                warmupLimit);
+                warmUpLimit);
         return NodeCommand.runUntilSignal("proxy", processGroup, () -> ProxyNode.start(settings));
     }
 }

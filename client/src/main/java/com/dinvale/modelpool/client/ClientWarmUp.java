@@ -12,16 +12,16 @@ import java.util.function.Function;
  * health method {@code ServerLive}, which ignores the request, needs no key and uses no quota. Its response decodes as a
  * result without outputs (journal/java-client-start.md).
  */
-final class ClientWarmup {
+final class ClientWarmUp {
     private static final int ROUND_COUNT = 200;
     private static final int CALLS_PER_ROUND = 16;
     /** Within a gateway's limit for health calls. */
     private static final int ELEMENT_BYTES = 1500;
 
-    private ClientWarmup() {}
+    private ClientWarmUp() {}
 
     /** Blocks for {@code timeLimit} at most. Returns false if it stopped early, at a call without a result. */
-    static boolean runWarmup(Function<InferenceRequest, CompletableFuture<InferenceReply>> sender, Duration timeLimit) {
+    static boolean runWarmUp(Function<InferenceRequest, CompletableFuture<InferenceReply>> sender, Duration timeLimit) {
         long endNanos = System.nanoTime() + timeLimit.toNanos();
         // This call expires, which loads the code for failures.
         sender.apply(createRequest(1)).join();
