@@ -66,6 +66,7 @@ final class ClientConnection implements Executor {
     /** The age at which the client is asked to reconnect. */
     private long maxAgeNanos;
 
+    private long callCount;
     private long criticalUntilNanos;
     private boolean retired;
     private boolean refusalRead;
@@ -149,11 +150,7 @@ final class ClientConnection implements Executor {
             retire();
         }
         protocol.checkTimeouts(nowNanos);
-        // Only here, so that a connection that carries a single small call does not move at all.
-        if (classifier.getTrafficClass() == TrafficClass.LIGHT) {
-            moveTo(TrafficClass.LIGHT);
-        }
-        moveIfNeeded();
+        moveTo(classifier.getTrafficClass());
     }
 
     /** A young connection stays, because its balancer may have known the new gateway already. */
@@ -187,14 +184,20 @@ final class ClientConnection implements Executor {
 
     /** Called once per call, as soon as it is known to be large or small. */
     void recordCall(boolean critical, long bodyBytes) {
+        callCount++;
         classifier.recordCall(critical, bodyBytes);
     }
 
-    /** Leaves the routing loop or a handshake loop, or changes between critical and bulk, unless a write is pending. */
+    /**
+     * Changes to the loop of the connection's traffic, unless a write is pending. The routing loop takes a connection at
+     * its second call or the next sweep, so that one with a single small call never costs it a move.
+     */
     void moveIfNeeded() {
         TrafficClass target = classifier.getTrafficClass();
-        if (target != TrafficClass.LIGHT || loopClass == null) {
-            moveTo(target == TrafficClass.LIGHT ? TrafficClass.BULK : target);
+        if (target != TrafficClass.LIGHT || callCount > 1) {
+            moveTo(target);
+        } else if (loopClass == null) {
+            moveTo(TrafficClass.BULK);
         }
     }
 

@@ -66,6 +66,15 @@ class ConnectionPlacementTest {
     }
 
     @Test
+    void busyConnectionReachesTheRoutingLoopWithoutASweep() throws IOException {
+        fixture.waitUntil("the accepted connection", () -> !fixture.state.connections.isEmpty());
+        ClientConnection connection = fixture.state.connections.iterator().next();
+        connection.execute(() -> connection.getLoop().connections.remove(connection));
+        sendRequests("echo", SMALL, 3);
+        waitForLoop(List.of(fixture.loop));
+    }
+
+    @Test
     void smallRefusalsLeaveTheConnectionOnTheRoutingLoop() throws IOException {
         sendRequests("echo", SMALL, 1);
         waitForLoop(List.of(fixture.loop));
