@@ -41,6 +41,9 @@ public final class TlsCredentials {
     public static final String KEY_FILE = "tls.key";
     private static final AttributeKey<@Nullable NodeRole> PEER_ROLE = AttributeKey.valueOf("peerRole");
 
+    /** Netty passes the key through a store in memory. The default type would encrypt it, with 80,000 HMACs in all. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     /** The side of a connection and what it requires of the other. */
     public enum Usage {
         /** Dials another node. The caller checks the peer's role; its host name is not checked. */
@@ -130,6 +133,7 @@ public final class TlsCredentials {
                         usage,
                         createBuilder(usage, identity.getKey(), identity.getChain())
                                 .sslProvider(selectProvider(identity.getKey()))
+                                .keyStoreType(KEY_STORE_TYPE)
                                 .trustManager(getFile(AUTHORITY_FILE))
                                 .build());
             }

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.cli.cluster;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.Installation;
@@ -21,6 +22,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -88,10 +91,16 @@ public final class TrainCommand implements Callable<Integer> {
     }
 
     private static void recordWorkerRun(Installation installation, Path directory) {
-        try (LocalCluster cluster = LocalCluster.start(installation, directory, ClusterSpec.createSmall(1, 1, 1));
+        // A worker with TLS loads the classes of one without, and a thousand more.
+        ClusterSpec spec = ClusterSpec.createSmall(1, 1, 1)
+                .withNetwork(false, true)
+                .withNodeOptions(Map.of(NodeRole.GATEWAY.getLabel(), List.of("--allow-anonymous")));
+        try (LocalCluster cluster = LocalCluster.start(installation, directory, spec);
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
                         .proxy(HttpClient.Builder.NO_PROXY)
+                        .sslContext(TrustedAuthorities.createClientContext(
+                                Objects.requireNonNull(cluster.getManifest().findAuthorityFile())))
                         .build()) {
             Path artifact =
                     new SyntheticArtifact(1, 0, "wait", "training", 4 << 20).writeTo(directory.resolve("model"));
@@ -104,7 +113,7 @@ public final class TrainCommand implements Callable<Integer> {
                     .selectNodes(NodeRole.GATEWAY)
                     .getFirst()
                     .http();
-            HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + gateway + "/v2/models/training/infer"))
+            HttpRequest request = HttpRequest.newBuilder(URI.create("https://" + gateway + "/v2/models/training/infer"))
                     .POST(HttpRequest.BodyPublishers.ofString(REQUEST))
                     .build();
             for (int index = 0; index < REQUEST_COUNT; index++) {
