@@ -3,7 +3,6 @@ package com.dinvale.modelpool.cli;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
-import com.dinvale.modelpool.cli.node.WorkerCommand;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -38,9 +37,6 @@ public final class Main {
     public static void main(String[] arguments) {
         if (Boolean.getBoolean("modelpool.preload")) {
             preloadLibraries();
-        }
-        if (arguments.length > 0 && arguments[0].equals("worker")) {
-            WorkerCommand.waitForStartPermit();
         }
         System.exit(createCommandLine(arguments).execute(arguments));
     }

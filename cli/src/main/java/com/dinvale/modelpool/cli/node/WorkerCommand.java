@@ -4,19 +4,17 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.cli.Converters;
 import com.dinvale.modelpool.cli.artifact.TransferOptions;
+import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.worker.WorkerNode;
 import com.dinvale.modelpool.worker.WorkerSettings;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.CpuTopology;
-import com.dinvale.modelpool.worker.process.StartPermits;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +24,6 @@ import picocli.CommandLine.Option;
 @Command(name = "worker", description = "Run a worker, which holds replicas and executes requests.")
 public final class WorkerCommand extends NodeCommand {
     private static final int MAX_SLOTS = 1024;
-    private static final long PERMIT_TIMEOUT_SECONDS = 10;
-    private static final CompletableFuture<@Nullable Void> STARTED = new CompletableFuture<>();
 
     @Mixin
     LinkOptions links = new LinkOptions(8201);
@@ -90,17 +86,6 @@ public final class WorkerCommand extends NodeCommand {
         super(NodeRole.WORKER);
     }
 
-    /**
-     * Waits while as many workers are starting on this machine as it has CPUs. The first ones then load their replicas
-     * early, instead of all late. Precedes the parsing of the arguments, which is a fifth of a start.
-     */
-    public static void waitForStartPermit() {
-        StartPermits.createForMachine()
-                .acquirePermit(STARTED)
-                .completeOnTimeout(null, PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join();
-    }
-
     @Override
     RunningNode startNode(NodeSettings settings) {
         int slots = slotCount != null ? slotCount : CpuTopology.readTopology().getDefaultSlotCount();
@@ -128,8 +113,16 @@ public final class WorkerCommand extends NodeCommand {
                         loadTimeout,
                         modelJavaOptions,
                         allowsProcessRuntime));
-        STARTED.complete(null);
+        releaseStartPermit();
         return node;
+    }
+
+    /** Lets the next worker of this machine start. The launch script has acquired the permit (start-permit.sh). */
+    private static void releaseStartPermit() {
+        Integer descriptor = Integer.getInteger("modelpool.startPermitDescriptor");
+        if (descriptor != null) {
+            Linux.closeDescriptor(descriptor);
+        }
     }
 
     private static void checkRange(String option, long value, long maximum) {
