@@ -20,7 +20,8 @@ public final class ByteSizes {
                     "size '" + text + "' is not a byte count or a number with a unit, such as 512MiB or 10GB");
         }
         int exponent = matcher.group(2) == null ? 0 : "kmgt".indexOf(matcher.group(2)) + 1;
-        BigInteger unit = BigInteger.valueOf(matcher.group(3) == null ? 1000 : 1024).pow(exponent);
+        BigInteger unit =
+                BigInteger.valueOf(matcher.group(3) == null ? 1000 : 1024).pow(exponent);
         // BigDecimal would be shorter, but its initialization adds 25 ms of CPU time to a worker's start.
         String number = matcher.group(1);
         BigInteger divisor = BigInteger.TEN.pow(number.contains(".") ? number.length() - number.indexOf('.') - 1 : 0);
