@@ -11,8 +11,12 @@ public interface ArtifactLease {
     /** Completes with the cached file once it is whole. That file may change at any time, so no model may load it. */
     CompletableFuture<Path> getFile();
 
-    /** Brings the artifact into memory and verifies it. Called at most once, when the replica's memory is reserved. */
-    CompletableFuture<VerifiedImage> loadImage();
+    /**
+     * Brings the artifact into memory and verifies it. Called at most once, when the replica's memory is reserved.
+     *
+     * @param threadInitializer runs first on each thread that does so, to set its priority
+     */
+    CompletableFuture<VerifiedImage> loadImage(Runnable threadInitializer);
 
     /** Invalidates the path of the image. Its memory is freed unless a process has opened or mapped it. */
     void releaseImage();

@@ -141,12 +141,12 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<VerifiedImage> loadImage() {
+        public CompletableFuture<VerifiedImage> loadImage(Runnable threadInitializer) {
             submitTask(() -> {
                 if (fetched.state() == Future.State.FAILED) {
                     image.completeExceptionally(fetched.exceptionNow());
                 } else {
-                    engine.loadImage(digest, image);
+                    engine.loadImage(digest, threadInitializer, image);
                 }
             });
             return forwardToWorkerLoop(image);

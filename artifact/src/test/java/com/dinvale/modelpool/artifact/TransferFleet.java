@@ -241,7 +241,7 @@ public final class TransferFleet implements AutoCloseable {
         }
 
         VerifiedImage loadImage(ArtifactLease lease) {
-            return loop.callAndWait(lease::loadImage)
+            return loop.callAndWait(() -> lease.loadImage(() -> {}))
                     .orTimeout(60, TimeUnit.SECONDS)
                     .join();
         }

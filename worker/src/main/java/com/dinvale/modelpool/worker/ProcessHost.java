@@ -2,12 +2,14 @@ package com.dinvale.modelpool.worker;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.artifact.ArtifactLease;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.artifact.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
@@ -17,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 final class ProcessHost implements ReplicaHost<ByteBuf> {
     private final WorkerArtifacts artifacts;
     private final ModelProcesses processes;
+    private final CpuIsolation isolation;
 
-    ProcessHost(WorkerArtifacts artifacts, ModelProcesses processes) {
+    ProcessHost(WorkerArtifacts artifacts, ModelProcesses processes, CpuIsolation isolation) {
+        this.isolation = isolation;
         this.artifacts = artifacts;
         this.processes = processes;
     }
@@ -35,7 +39,10 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         ModelProcess process = processes.createProcess(model, events, new ArtifactImage() {
             @Override
             public CompletableFuture<VerifiedImage> loadImage() {
-                return lease.loadImage();
+                return lease.loadImage(
+                        model.getPriority() == Priority.CRITICAL
+                                ? isolation::registerCriticalLoaderThread
+                                : isolation::registerLoaderThread);
             }
 
             @Override

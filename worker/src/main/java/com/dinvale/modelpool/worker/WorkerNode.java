@@ -127,7 +127,12 @@ public final class WorkerNode implements RunningNode {
                 .build();
         LeaderSession session = new LeaderSession();
         core = new WorkerCore<>(
-                node.id(), spec, loop, new ProcessHost(artifacts, processes), GatewaySession.PAYLOADS, session);
+                node.id(),
+                spec,
+                loop,
+                new ProcessHost(artifacts, processes, isolation),
+                GatewaySession.PAYLOADS,
+                session);
         metrics = new WorkerMetrics(loop, spec, core);
         leader = new LeaderLink(transport, settings.controllers(), session);
         isolation.registerLoopThread();

@@ -27,7 +27,6 @@ public final class TransferEngine {
     private final NodeLoop loop;
     private final TransferSettings settings;
     private final Consumer<TrackerRequest> tracker;
-    private final Runnable threadInitializer;
     private final TransferMetrics metrics = new TransferMetrics();
     private final CpuBudget budget =
             new CpuBudget(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
@@ -56,7 +55,6 @@ public final class TransferEngine {
         this.loop = loop;
         this.settings = settings;
         this.tracker = tracker;
-        this.threadInitializer = threadInitializer;
         residentFiles = new ResidentFiles(threadInitializer);
         try {
             cache = new ArtifactCache(
@@ -111,8 +109,8 @@ public final class TransferEngine {
     }
 
     /** Verifies the artifact, and completes {@code image}. The caller must hold a lease on {@code digest}. */
-    public void loadImage(String digest, CompletableFuture<VerifiedImage> image) {
-        Objects.requireNonNull(demands.get(digest), digest).addImage(image);
+    public void loadImage(String digest, Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
+        Objects.requireNonNull(demands.get(digest), digest).addImage(threadInitializer, image);
         updateResidentFiles();
     }
 
@@ -237,7 +235,7 @@ public final class TransferEngine {
             }
         }
 
-        void addImage(CompletableFuture<VerifiedImage> image) {
+        void addImage(Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
             try {
                 ImageLoad load = new ImageLoad(loop, threadInitializer, artifact, image);
                 images.put(image, load);

@@ -62,6 +62,11 @@ public final class HostRun {
     /** The nodes outlive the last deadline by this much, so that every generator gets its replies or times out. */
     private static final int LINGER_SECONDS = 8;
 
+    /** A cold generator sends in bursts. At the full rate they are a surge, whose replicas would await the real one. */
+    private static final List<Integer> SETTLING_RATE_DIVISORS = List.of(16, 4, 2, 1);
+
+    private static final int SETTLING_STEP_SECONDS = 2;
+
     private final Options options;
     private final HostList hosts;
     private final int hostIndex;
@@ -383,11 +388,22 @@ public final class HostRun {
         int index = hosts.getGenerators().indexOf(options.name);
         int count = hosts.getGenerators().size();
         // Prefetching needs measured service times. This load is not recorded, because the run's clock may still jump.
-        try (HistoryWriter discarded = new HistoryWriter(Path.of("/dev/null"), header);
-                LoadGenerator load = new LoadGenerator(
-                        context.getWorkload(), header.protocol(), target, new RunClock(), discarded, index, count)) {
-            RunPhases.printProgressUntil(
-                    context, () -> "settling " + load.takeProgress(), () -> clock.readMicros() >= warmUpMicros);
+        for (int divisor : SETTLING_RATE_DIVISORS) {
+            long endMicros = divisor == 1
+                    ? warmUpMicros
+                    : Math.min(warmUpMicros, clock.readMicros() + SETTLING_STEP_SECONDS * RunClock.SECOND);
+            try (HistoryWriter discarded = new HistoryWriter(Path.of("/dev/null"), header);
+                    LoadGenerator load = new LoadGenerator(
+                            context.getWorkload(),
+                            header.protocol(),
+                            target,
+                            new RunClock(),
+                            discarded,
+                            index,
+                            count * divisor)) {
+                RunPhases.printProgressUntil(
+                        context, () -> "settling " + load.takeProgress(), () -> clock.readMicros() >= endMicros);
+            }
         }
         try (LoadGenerator load = context.startLoad(target, index, count)) {
             RunPhases.printProgressUntil(context, load::takeProgress, load.getFinished()::isDone);

@@ -78,10 +78,19 @@ public final class CpuIsolation {
 
     /** Makes the calling thread a loader, which fetches or hashes artifacts. */
     public void registerLoaderThread() {
+        registerLoaderThread(CpuRank.LOADER);
+    }
+
+    /** Makes the calling thread a loader of a critical model, which outranks other loads and the shared slots. */
+    public void registerCriticalLoaderThread() {
+        registerLoaderThread(CpuRank.NORMAL);
+    }
+
+    private void registerLoaderThread(CpuRank rank) {
         try {
-            addLoaderThread(ThreadIds.getCurrent(), CpuRank.LOADER);
+            addLoaderThread(ThreadIds.getCurrent(), rank);
         } catch (IOException e) {
-            LOG.warn("cannot lower the priority of a loader thread: {}", e.toString());
+            LOG.warn("cannot set the priority of a loader thread: {}", e.toString());
         }
     }
 
