@@ -6,10 +6,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 
 /**
- * Calls functions of the C library. All of them share one downcall handle with four integer registers, because linking
- * a handle takes tens of milliseconds.
+ * Calls functions of the C library. They share a downcall handle with four integer registers, or one with eight, because
+ * linking a handle takes tens of milliseconds and a function ignores surplus arguments.
  */
 @SuppressWarnings("restricted")
 public final class Libc {
@@ -34,5 +35,25 @@ public final class Libc {
         } catch (Throwable e) {
             throw new AssertionError("a native call cannot throw", e);
         }
+    }
+
+    /** Calls a function of any library with up to eight arguments. The missing ones are 0. */
+    public static long callWithArguments(MemorySegment function, long... arguments) {
+        long[] all = Arrays.copyOf(arguments, WideHandle.ARGUMENT_COUNT);
+        try {
+            return (long) WideHandle.CALL.invokeExact(
+                    function, all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7]);
+        } catch (Throwable e) {
+            throw new AssertionError("a native call cannot throw", e);
+        }
+    }
+
+    /** Is linked only in a process that needs it. */
+    private static final class WideHandle {
+        static final int ARGUMENT_COUNT = 8;
+        static final MethodHandle CALL = Linker.nativeLinker()
+                .downcallHandle(FunctionDescriptor.of(
+                        JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                        JAVA_LONG));
     }
 }

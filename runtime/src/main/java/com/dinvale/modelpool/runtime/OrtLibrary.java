@@ -1,22 +1,18 @@
 package com.dinvale.modelpool.runtime;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 
 /** ONNX Runtime's native library, loaded from the working directory, which a worker's model processes share. */
 @SuppressWarnings("restricted")
@@ -26,21 +22,14 @@ final class OrtLibrary {
 
     private static final String FILE_NAME = "libonnxruntime.so";
     private static final int API_VERSION = 24;
-    private static final int MAX_ARGUMENT_COUNT = 8;
-
-    /** Every parameter is a pointer or an integer, and a function ignores surplus ones, so one handle calls them all. */
-    private static final MethodHandle CALL = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-
     private static final long API = findApi();
 
     private OrtLibrary() {}
 
     private static long findApi() {
-        long base = callAddress(
+        long base = Libc.callWithArguments(
                 SymbolLookup.libraryLookup(extractLibrary(), Arena.global()).findOrThrow("OrtGetApiBase"));
-        return callAddress(readFunction(base, 0), API_VERSION);
+        return Libc.callWithArguments(readFunction(base, 0), API_VERSION);
     }
 
     private static Path extractLibrary() {
@@ -78,8 +67,8 @@ final class OrtLibrary {
             // Another model process has created it.
         }
         try (Arena arena = Arena.ofConfined()) {
-            long _ = callAddress(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("setenv"),
+            long _ = Libc.callWithArguments(
+                    Libc.findFunction("setenv"),
                     arena.allocateFrom("LOCPATH").address(),
                     arena.allocateFrom(directory.toString()).address(),
                     1);
@@ -87,7 +76,7 @@ final class OrtLibrary {
     }
 
     static long callFunction(int index, long... arguments) {
-        return callAddress(readFunction(API, index), arguments);
+        return Libc.callWithArguments(readFunction(API, index), arguments);
     }
 
     static MemorySegment viewMemory(long address, long byteCount) {
@@ -100,14 +89,5 @@ final class OrtLibrary {
 
     private static MemorySegment readFunction(long table, int index) {
         return viewMemory(table, (index + 1) * ADDRESS.byteSize()).getAtIndex(ADDRESS, index);
-    }
-
-    private static long callAddress(MemorySegment function, long... arguments) {
-        long[] all = Arrays.copyOf(arguments, MAX_ARGUMENT_COUNT);
-        try {
-            return (long) CALL.invokeExact(function, all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7]);
-        } catch (Throwable e) {
-            throw new AssertionError("a native call cannot throw", e);
-        }
     }
 }

@@ -65,6 +65,9 @@ final class Program {
         environment.putAll(manifest.environment());
         environment.put("MODELPOOL_SOCKET", socket.toString());
         environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
+        if (!SecretFiles.denyAccess()) {
+            System.err.println("the kernel lacks Landlock (Linux 5.19), so the program can read the worker's keys");
+        }
         process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(this::killTree));
         Thread.ofPlatform().name("program-monitor").daemon().start(this::monitorTree);

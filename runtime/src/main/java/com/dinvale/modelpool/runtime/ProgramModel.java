@@ -37,8 +37,9 @@ final class ProgramModel implements Model {
     /** Returns once the program is ready. The worker bounds that time. */
     ProgramModel(Path manifestFile, LoadRequest request) throws IOException {
         ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
-        // A socket's path is limited to 107 bytes, which a data directory may exceed.
-        socket = Path.of("/proc/" + ProcessHandle.current().pid() + "/cwd")
+        // A socket's path is limited to 107 bytes, which a data directory may exceed. Landlock lets the program
+        // follow the links of this thread only.
+        socket = Path.of("/proc/" + ThreadIds.getCurrent() + "/cwd")
                 .resolve(request.directory())
                 .resolve("model.sock");
         program = new Program(

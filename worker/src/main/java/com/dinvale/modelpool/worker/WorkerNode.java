@@ -9,10 +9,12 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.artifact.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
+import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
@@ -25,8 +27,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,7 +112,7 @@ public final class WorkerNode implements RunningNode {
         ModelCommand command = new ModelCommand(
                 node.dataDirectory().resolve("run"),
                 settings.slotCount(),
-                settings.modelJavaOptions(),
+                listModelJavaOptions(),
                 findCacheDirectory());
         processes = new ModelProcesses(loop, command, isolation, settings.loadTimeout());
         spec = WorkerSpec.newBuilder()
@@ -145,6 +149,17 @@ public final class WorkerNode implements RunningNode {
                 spec.getMemoryBytes(),
                 spec.getMaxModels(),
                 spec.getLinkAddress());
+    }
+
+    private List<String> listModelJavaOptions() {
+        TlsCredentials credentials = node.security().getCredentials();
+        List<Path> secretFiles = Stream.of(
+                        credentials == null ? null : credentials.getDirectory().resolve(TlsCredentials.KEY_FILE),
+                        settings.transfer().store().s3CredentialsFile())
+                .filter(Objects::nonNull)
+                .toList();
+        return Stream.concat(Stream.of(SecretFiles.formatJavaOption(secretFiles)), settings.modelJavaOptions().stream())
+                .toList();
     }
 
     private static @Nullable Path findCacheDirectory() {

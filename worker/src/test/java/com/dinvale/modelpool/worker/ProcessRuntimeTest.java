@@ -3,6 +3,7 @@ package com.dinvale.modelpool.worker;
 import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -12,11 +13,14 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ProcessTree;
+import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +48,10 @@ class ProcessRuntimeTest {
     void startWorker() throws IOException {
         // The path is too long for a Unix socket address.
         directory = Files.createDirectory(directory.resolve("d".repeat(120)));
-        worker = new WorkerFixture(directory, 1);
+        Path key = Files.writeString(
+                Files.createDirectory(directory.resolve("tls")).resolve("key"), "secret");
+        String option = SecretFiles.formatJavaOption(List.of(Files.createSymbolicLink(directory.resolve("link"), key)));
+        worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of(option), null);
     }
 
     @AfterEach
@@ -172,6 +179,28 @@ class ProcessRuntimeTest {
                 .isEqualTo("approved1000\n");
         assertThat(runCommand("python3 -c 'bytearray(1 << 30)' 2>&1 | tail -1")).isEqualTo("MemoryError\n");
         assertThat(worker.failures).isEmpty();
+    }
+
+    @Test
+    void programCannotReadTheWorkersSecrets() throws IOException {
+        Path certificate = Files.writeString(directory.resolve("tls/certificate"), "public");
+        loadProgram("");
+        assumeTrue(runCommand("cat /proc/self/status").contains("NoNewPrivs:\t1"), "the kernel lacks Landlock");
+        Path key = directory.resolve("tls/key");
+
+        assertThat(List.of(
+                        key,
+                        directory.resolve("link"),
+                        "/proc/" + ProcessHandle.current().pid() + "/environ"))
+                .allSatisfy(file ->
+                        assertThat(runCommand("cat " + file + " 2>&1; true")).endsWith("Permission denied\n"));
+        assertThat(runCommand("ln " + key + " $HOME/key; cat $HOME/key; printf end"))
+                .isEqualTo("end");
+        assertThat(runCommand("cd $HOME; mkdir a; cp " + certificate + " a/b; ln a/b c; cat c"))
+                .isEqualTo("public");
+
+        Files.move(Files.writeString(directory.resolve("tls/next"), "rotated"), key, StandardCopyOption.ATOMIC_MOVE);
+        assertThat(runCommand("cat " + key + " 2>&1; true")).endsWith("Permission denied\n");
     }
 
     @Test
