@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps a model's program from reading the worker's secrets, with Landlock: its key files, and its environment and memory
+ * Keeps a model's program from reading the worker's secrets, with Landlock: its key files, and its process
  * in {@code /proc}. Landlock only has rules that allow, so there is one for everything beside the path to each file.
  */
 public final class SecretFiles {

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,29 @@ class ProcessExampleTest {
         }
     }
 
+    /** Each of the program's two processes is within the limit of 80 MiB, but their sum is not. */
+    private static void assertExcessMemoryIsReported(TestCluster cluster, Path directory) throws IOException {
+        Path archive = directory.resolve("oversized.zip");
+        try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+            zip.putNextEntry(new ZipEntry("modelpool.json"));
+            zip.write("""
+                    {"protocol_version": 1, "command":
+                     ["python3", "-c", "import os, time; os.fork(); data = os.urandom(60 << 20); time.sleep(600)"]}
+                    """.getBytes(UTF_8));
+        }
+        cluster.applyPool("""
+                models:
+                  - {name: oversized, runtime: process, approved_digests: %s, memory: 16MiB, quota: {rate: 100},
+                     reserve: {replicas: 1}}
+                """.formatted(cluster.getCluster().pushFiles(List.of(archive))));
+        TestCluster.waitUntil(
+                "memory_exceeded",
+                () -> cluster.getAdminClient()
+                        .getJson("/v1/events?model=oversized")
+                        .toString()
+                        .contains("the program needs more than the model's memory of 16"));
+    }
+
     @Test
     void servesAJpegAndDiesWithItsWorkerEvenWhileStopped(@TempDir Path directory) throws Exception {
         assumeTrue(
@@ -78,6 +103,7 @@ class ProcessExampleTest {
                     .start();
             try {
                 TestCluster.waitUntil("the worker to be ready", () -> isReady(node));
+                assertExcessMemoryIsReported(cluster, directory);
                 cluster.applyPool(
                         """
                         models:

@@ -170,6 +170,15 @@ class ModelProcessTest {
     }
 
     @Test
+    void replicaWhoseImageChangedDuringTheLoadNeverServes() throws IOException {
+        worker.imageChanged = true;
+        worker.startLoad(worker.createModel("model", HEADER));
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.FETCH_FAILED);
+        assertThat(worker.isReady("model")).isFalse();
+    }
+
+    @Test
     void stopsOnlyTheReplicaThatExceedsItsMemory() throws IOException {
         worker.loadModel(worker.createModel("neighbour", HEADER));
         ModelPolicy.Builder large = worker.createModel("large", HEADER);

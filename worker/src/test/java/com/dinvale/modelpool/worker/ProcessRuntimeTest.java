@@ -48,10 +48,7 @@ class ProcessRuntimeTest {
     void startWorker() throws IOException {
         // The path is too long for a Unix socket address.
         directory = Files.createDirectory(directory.resolve("d".repeat(120)));
-        Path key = Files.writeString(
-                Files.createDirectory(directory.resolve("tls")).resolve("key"), "secret");
-        String option = SecretFiles.formatJavaOption(List.of(Files.createSymbolicLink(directory.resolve("link"), key)));
-        worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of(option), null);
+        worker = new WorkerFixture(directory, 1);
     }
 
     @AfterEach
@@ -183,15 +180,19 @@ class ProcessRuntimeTest {
 
     @Test
     void programCannotReadTheWorkersSecrets() throws IOException {
+        worker.close();
+        Path key = Files.writeString(
+                Files.createDirectory(directory.resolve("tls")).resolve("key"), "secret");
+        String option = SecretFiles.formatJavaOption(List.of(Files.createSymbolicLink(directory.resolve("link"), key)));
+        worker = new WorkerFixture(directory, 1, CpuIsolation.Mode.NICE, List.of(option), null);
         Path certificate = Files.writeString(directory.resolve("tls/certificate"), "public");
         loadProgram("");
         assumeTrue(runCommand("cat /proc/self/status").contains("NoNewPrivs:\t1"), "the kernel lacks Landlock");
-        Path key = directory.resolve("tls/key");
 
         assertThat(List.of(
                         key,
                         directory.resolve("link"),
-                        "/proc/" + ProcessHandle.current().pid() + "/environ"))
+                        "/proc/" + ProcessHandle.current().pid() + "/mem"))
                 .allSatisfy(file ->
                         assertThat(runCommand("cat " + file + " 2>&1; true")).endsWith("Permission denied\n"));
         assertThat(runCommand("ln " + key + " $HOME/key; cat $HOME/key; printf end"))

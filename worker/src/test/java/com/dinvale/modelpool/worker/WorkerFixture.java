@@ -52,6 +52,7 @@ final class WorkerFixture implements AutoCloseable {
 
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
+    volatile boolean imageChanged;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
     private final ModelProcesses processes;
@@ -89,7 +90,7 @@ final class WorkerFixture implements AutoCloseable {
                         model,
                         events,
                         () -> CompletableFuture.completedFuture(
-                                VerifiedImage.ofImmutableFile(Path.of(artifact.getDigest())))),
+                                new VerifiedImage(Path.of(artifact.getDigest()), () -> !imageChanged))),
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));
