@@ -22,7 +22,7 @@ Netty can deregister a channel and register it with another loop, TLS state incl
 That is one quiet run each at scale 0.25, where the gateways are far from saturated, and the first had four times the
 other's stolen time. So the measurement favours separate loops only weakly; they were also chosen because critical calls
 then proceed while the bulk loops are blocked (`ConnectionPlacementTest`). Both rows are in use: a connection that mixes models goes to a bulk loop once a fifth of its bytes are not
-critical, and is exempt from throttling there. Connections with only small, admitted calls stay on the routing loop.
+critical, and is exempt from throttling there. Connections with only small calls stay on the routing loop.
 
 ## Admission before the body
 
@@ -36,9 +36,16 @@ never completes is withheld for so long that such senders use 1% of the rate. Th
 which is two permits at 40 requests/s, and remembered a refusal for half of its pushback.
 
 HTTP/2 streams used to start with an 8 MiB window. They now start with 64 KiB and get more on admission, which costs a
-request above that size one round trip. Non-critical uploads of a connection share 2 MiB, and get no more while a critical
-one is in progress. On one gRPC channel of a Python client, 500 KB receipts had a p50 of 21 and 22 ms beside twelve 4 MB
-uploads, 17 and 18 ms with those on another channel, and 14 ms alone (busy, plaintext). This was not timed without the pause.
+request above that size one round trip. Non-critical uploads of a connection share 2 MiB. On one gRPC channel of a Python client, 500 KB receipts had a p50 of 21 and 22 ms beside twelve 4 MB
+uploads, 17 and 18 ms with those on another channel, and 14 ms alone (busy, plaintext).
+
+Until 3103b38 the other uploads also got no window while a critical one was in progress. With TLS and that same load, on a busy
+machine, alternating, the pause gained nothing, so it was removed. The bytes that a critical call waits behind were granted before it began.
+
+| Receipts' p50, ms | With the pause | Without |
+|---|---|---|
+| Loopback | 14.6, 13.6, 14.6, 13.3 | 14.5, 14.2, 14.9, 11.9 |
+| Client's link limited to 1 Gbit/s | 30.2, 30.5, 30.1, 30.2 | 30.3, 28.9, 29.3, 29.3 |
 
 HTTP/1.1 has no way to stop a body short of closing the connection, so a refused one is still decrypted, on a bulk loop.
 
@@ -115,9 +122,27 @@ Two changes made no difference above the noise, and were dropped: compacting the
 and a write high-water mark of 256 KiB on payload links. `SslHandler` encrypts only that far ahead of the socket, so the
 latter should save system calls, but each stalled link would hold more memory outside the budget.
 
-Next: repeat the comparison on a quiet machine with `relay.py --warm-up 120`, and on four CPUs with a model that does not hash.
-Compilation is the largest remaining cost: 30 s after its start on one CPU, the gateway took 1,300 to 1,500 µs per request.
-The cost of REST refusals (below) has not been profiled.
+Compilation was the largest remaining cost: 30 s after its start on one CPU, the gateway took 1,300 to 1,500 µs per request.
+[gateway-warm-up.md](gateway-warm-up.md) has what was done about it.
+
+### One change at a time
+
+Five compiled gateways of one pool and HAProxy shared a CPU of a busy machine, and took turns of 1 s. CPU µs per 200 KB request,
+median and range of seven turns:
+
+| | gRPC | REST | Context switches per request | Kept |
+|---|---|---|---|---|
+| HAProxy | 444 (413 to 508) | 370 (340 to 598) | 0.7 | |
+| Before | 283 (260 to 510) | 305 (235 to 512) | 3.3 | |
+| HTTP/2 frames decoded where they were read | 270 (246 to 364) | 272 (224 to 377) | 3.3 | Yes |
+| That, and a write high-water mark of 320 KiB | 320 (272 to 391) | 313 (294 to 491) | 4.4 | No |
+| That, without the batching of an iteration's routing tasks | 273 (253 to 357) | 293 (249 to 370) | 6.4 | Yes, as it is less code |
+| That, with less inlining | 302 (232 to 385) | 257 (224 to 412) | 3.3 | Yes |
+
+The first change does not touch REST, so that column shows the noise: no difference between the gateways exceeds it. The change is
+kept for the profile, in which the two copies that it avoids were 4% of the samples. The copy into the body (2 to 3%) remains,
+because a body that shared the read buffers could hold many times its size. So the gap to HAProxy in the earlier runs was
+not copies. It was unfinished compilation, the background warm-up (11% of a saturated CPU for a minute), and workers that hashed slowly.
 
 ## Results
 
@@ -145,8 +170,36 @@ The three changes of the last row were not measured apart. The gateway's peak wa
 | REST refusals | 23, 24, 30 | 32, 35, 28 |
 
 A second series of this release was up to twice as slow, so only the last row is likely to be more than noise. A flood of
-refusals now moves to a bulk loop, and each crosses to the routing loop and back. That keeps the routing loop idle, and costs
-about a quarter more on a single CPU. Passing one iteration's calls over together made no difference that exceeded the noise.
+refusals moved to a bulk loop, and each crossed to the routing loop and back, which cost about a quarter more on a single CPU.
+
+### Refusals moved whole connections
+
+In dense `month-end` a gateway took 260 µs per attempt, against 187 in 0.2.1. I suspected the background warm-up, allocation and
+the 1 ms clock. One gateway on two CPUs, with 2,600 requests/s and invoices 9% above their quota, reproduced it (busy, one run each):
+
+| | µs per attempt | Routing thread, % of a CPU | Bulk threads | Wake-ups/s |
+|---|---|---|---|---|
+| 0.2.1 | 118 | 27 | | 3,800 |
+| 3f813fa, at the same time | 194 | 37 | 12 | 6,500 |
+| Refusals do not count towards a move (76ae7fa), on a busier machine | 147 | 35 | 0.2 | 3,900 |
+
+Two refusals in a row moved a connection to a bulk loop, so any model above its quota kept its connections there, and each
+admitted call changed threads four times. A wake-up costs 20 to 40 µs on this virtual machine. Small refusals now stay on the
+routing loop, where `ReadScheduler` bounds them as it did in 0.2.1. The profile then had the shape of 0.2.1's.
+
+A second cause showed in short runs. A new connection starts on a bulk loop, and left it only at a sweep, every 250 ms, at which
+no write was pending. It now moves at its second call. CPU µs per request in turns of 1 s on one busy CPU, plaintext:
+
+| | 0.2.1 | Moved by the sweep | 0.2.1, second series | Moved at the second call (7a4fe86) |
+|---|---|---|---|---|
+| gRPC results, saturated | 26, 22, 22 | 36, 29, 28 | 17, 21, 24, 22 | 20, 25, 30, 26 |
+| gRPC results at 2,500/s | 52, 68, 64, 56 | 73, 76, 97, 60 | 60, 72, 64, 61 | 80, 77, 64, 64 |
+| REST results | 46, 40, 35 | 54, 51, 43 | 33, 32, 43, 51 | 36, 28, 33, 38 |
+| gRPC refusals | 3.8, 5.1, 4.4 | 8.6, 9.1, 11 | 3.4, 3.4, 6.3, 3.5 | 5.9, 4.1, 7.4, 4.0 |
+| REST refusals | 18, 33, 19 | 24, 33, 29 | 20, 15, 25, 16 | 19, 16, 25 |
+
+REST is level with 0.2.1, and gRPC still costs 10 to 20% more. Its profile is flat, and a result now carries its trace.
+With TLS, where the runs start after the move, a result at 2,500/s cost 80 to 120 µs against 100 to 112.
 
 ## Traps
 

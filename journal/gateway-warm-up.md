@@ -45,3 +45,18 @@ second afterwards. The receipts' worst second was the same one. A log of compila
 
 The three were measured together, on the storm's first 6 s, one run each on the 32-core machine. In the first 2 s, refusals above 5 ms fell
 from 55,500 to 1,650, and the receipts' worst second from 83 to 62 ms. The first run also logged compilations.
+
+## Less to compile
+
+Relaying 200 KB with TLS, C2 worked for 20 s, on 1,255 methods of which none was 2% of the code. On one saturated CPU, at a low
+priority, that takes minutes. The trap limits keep it from pruning cold branches, so it inlined those too. With
+`-XX:InlineSmallCode=1000 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9`, on a busy machine:
+
+| | Default limits | These |
+|---|---|---|
+| C2's CPU time until idle, 200 KB with TLS, two runs, s | 20.7, 20.4 | 10.6, 9.5 |
+| The same, 2 KiB in plaintext | 17.0, 13.8 | 7.4, 4.9 |
+| Compiled, gRPC results of 2 KiB, µs | 21, 25, 27, 24 | 20, 25, 30, 26 |
+| REST results | 42, 33, 35, 47 | 36, 28, 33, 38 |
+
+The three limits were not measured apart. An ahead-of-time cache with method profiles was not tried for gateways.

@@ -18,7 +18,7 @@ HAProxy is 2.6.12 with OpenSSL 3.0. **They are single runs unless a cell has sev
 
 HAProxy's default buffer would have been a straw man: at 16 KiB it relays 715 and 1,534 a second, at 64 KiB 1,620 and
 2,252, and 512 KiB gains nothing over the 256 KiB above. It parses no body. On one CPU a gateway shares it with its
-compilers, and had only 12 s of warm-up here; `--warm-up` lengthens that.
+compilers, and had only 12 s of warm-up here.
 
 The pool's own generator was not used: it is open-loop, so finding the saturation point takes many runs. h2load cannot
 check answers, and sees status 200 for a failed gRPC call, so results are counted by the bytes of the replies.
@@ -64,3 +64,13 @@ The pool's 40 workers had four CPUs and no start-up cache, and the static ones s
 The first static partition answered only 80% of the receipts. Its health checks used mutual TLS, 640 handshakes a second
 for the receipt workers alone, and those took the workers' CPUs. Checks are now plaintext, HAProxy keeps its idle
 connections, and each proxy gets the whole receipt quota; the three changes were not measured apart.
+
+## The workers were being measured
+
+Three results that looked like the gateway's were the synthetic model's SHA-256. The static workers use OpenSSL's.
+
+| Symptom | Cause | Change | After |
+|---|---|---|---|
+| 2,600 to 3,300 relays/s on four CPUs | Replicas below 32 MiB have no C2, and took 2.2 ms per 200 KB | The comparisons give them 64 MiB | 0.3 ms |
+| 22 invoices/s of a quota of 40 | The same at 1/256 of the size: 45 ms per invoice, on CPUs shared with receipts | `run.py` uses 1/16 | 40/s |
+| A new pool took 2 s for its first 16 requests of 4 MiB | The slots took 9.5 s of CPU time, the gateway's I/O 0.4 s. They hashed in profiled code, and contended for its counters | The replica's warm-up compiles the intrinsic | 0.17 s in the slots |
