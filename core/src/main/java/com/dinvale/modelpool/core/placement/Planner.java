@@ -160,7 +160,7 @@ public final class Planner {
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
     private boolean isDiscoveryComplete(long termNanos) {
         if (workers.isJoining()) {
-            return termNanos >= 4 * LIVENESS.discoveryNanos();
+            return termNanos >= LIVENESS.maxDiscoveryNanos();
         }
         List<ModelState> all = state.getModels();
         return termNanos >= LIVENESS.discoveryNanos()

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,7 +80,17 @@ class PackingTest {
         addGroup(1, 8, createCritical("first", 1));
         addGroup(0, 8, createCritical("second", 1));
 
-        assertThat(pool.sumReservedSlots("shared")).isEqualTo(1.5);
+        assertThat(getHolderIds("second")).isEqualTo(getHolderIds("first"));
+    }
+
+    @Test
+    void reserveThatFitsNowhereTakesTheWorkerWithTheMostUnreservedSlots() {
+        addGroup(1, 8, createModel("wide", 1.8, 1));
+        addGroup(1, 8, createModel("first", 0.25, 1), createModel("second", 0.25, 1));
+        pool.addModels(createModel("new", 1.7, 1).setMaxReplicas(1));
+        pool.advanceSeconds(5);
+
+        assertThat(pool.sumReservedSlots("new")).isGreaterThanOrEqualTo(1.5);
     }
 
     @Test
@@ -125,6 +136,53 @@ class PackingTest {
         pool.advanceSeconds(0.1);
 
         assertThat(pool.listReady(busy)).hasSize(busyCount);
+    }
+
+    @Test
+    void oneSearchDoesNotEvictEveryReplicaOfAPopularModel() {
+        addGroup(4, 1, createModel("popular", 0, 0).setStandbyReplicas(4));
+        addGroup(4, 1, createModel("rare", 0, 0).setStandbyReplicas(4));
+        pool.ratesByModel.putAll(Map.of("popular", 2.0, "rare", 1.0));
+        pool.advanceSeconds(10);
+        pool.ratesByModel.clear();
+        pool.advanceSeconds(10);
+        pool.addModels(createCritical("pinned", 6));
+        pool.advanceSeconds(0.1);
+
+        assertThat(List.of("popular", "rare"))
+                .allMatch(name -> pool.listReady(name).size() == 1);
+    }
+
+    @Test
+    void searchesOfALargePoolSampleDifferentWorkers() {
+        List<String> names =
+                IntStream.range(0, 14).mapToObj(index -> "model-" + index).toList();
+        addGroup(1500, 3, names.stream().map(name -> createModel(name, 0, 100)).toArray(ModelPolicy.Builder[]::new));
+
+        assertThat(names.stream().flatMap(name -> getHolderIds(name).stream()).distinct())
+                .hasSizeGreaterThan(1200);
+    }
+
+    @Test
+    void modelsOfOneSizeShareTheCapacityForStandbyReplicas() {
+        addGroup(
+                10,
+                1,
+                createModel("first", 0, 0).setStandbyReplicas(10),
+                createModel("second", 0, 0).setStandbyReplicas(10));
+
+        assertThat(pool.listReady("second")).hasSize(5);
+    }
+
+    @Test
+    void standbyReplicasForAQuarterOfACriticalReservePrecedeThoseOfLargerModels() {
+        addGroup(
+                12,
+                1,
+                createCritical("critical", 8).setStandbyReplicas(4),
+                pool.createModel("large", Priority.BULK, 2048, 100, 0, 0).setStandbyReplicas(4));
+
+        assertThat(pool.describeModel("critical").replicas().standby()).isEqualTo(2);
     }
 
     @Test

@@ -209,6 +209,37 @@ class PlannerDemandTest {
     }
 
     @Test
+    void refusalsDuringLoadsAddNoFurtherLoad() {
+        pool.loadNanos = 10_000_000_000L;
+        startPool(40, 3, createModel("model", Priority.STANDARD).setQuotaRate(100));
+        pool.ratesByModel.put("model", 200.0);
+        pool.scheduler.scheduleRepeating(
+                200_000_000,
+                () -> reportDemand(ModelDemand.newBuilder().setModel("model").setCapacityRefusalCount(20)));
+        pool.advanceSeconds(2);
+        int loadCount = pool.loadCount;
+        pool.advanceSeconds(7);
+
+        assertThat(pool.loadCount).isEqualTo(loadCount);
+    }
+
+    @Test
+    void dipsOfFourSecondsDemoteNoReplica() {
+        startPool(40, 3, createModel("model", Priority.STANDARD).setQuotaRate(200));
+        pool.ratesByModel.put("model", 400.0);
+        pool.advanceSeconds(20);
+        int elasticCount = pool.describeModel("model").replicas().elastic();
+
+        for (int dip = 0; dip < 5; dip++) {
+            pool.ratesByModel.put("model", 20.0);
+            pool.advanceSeconds(4);
+            assertThat(pool.describeModel("model").replicas().elastic()).isEqualTo(elasticCount);
+            pool.ratesByModel.put("model", 400.0);
+            pool.advanceSeconds(2);
+        }
+    }
+
+    @Test
     void higherPriorityDisplacesLowerButNotTheReverse() {
         startPool(10, 1, createModel("bulk", Priority.BULK), createModel("standard", Priority.STANDARD));
         pool.ratesByModel.put("bulk", 200.0);

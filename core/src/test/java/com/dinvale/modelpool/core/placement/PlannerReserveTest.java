@@ -120,6 +120,24 @@ class PlannerReserveTest {
     }
 
     @Test
+    void crashedReplicaIsReloadedAtOnce() {
+        startPool(1, createCritical(1, 1));
+
+        pool.listHolders("critical").getFirst().crashReplicas();
+
+        assertThat(pool.advanceUntil(() -> pool.loadCount == 2)).isLessThan(0.2);
+    }
+
+    @Test
+    void onlyReplicaOfAModelIsReplacedAsEarlyAsACriticalOne() {
+        startPool(2, pool.createModel("single", Priority.STANDARD, 256, 20, 0, 1));
+
+        pool.listHolders("single").getFirst().pause(10_000_000_000L);
+
+        assertThat(pool.advanceUntil(() -> pool.loadCount == 2)).isLessThan(1.5);
+    }
+
+    @Test
     void shortPauseStartsNoLoad() {
         startPool(20, createCritical(8, 8), pool.createModel("shared", Priority.STANDARD, 256, 20, 4, 8));
         int loadCount = pool.loadCount;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,31 @@ class PlannerRolloutTest {
             assertThat(pool.listReady(MODEL)).isNotEmpty();
             return pool.countReady(MODEL, digest) == 0 && pool.planner.isSettled();
         });
+    }
+
+    @Test
+    void threeFailuresAmongManyLoadsHaltNothing() {
+        startPool(40, Priority.CRITICAL, 512, 40, 40);
+        AtomicInteger loadIndex = new AtomicInteger();
+        pool.loadable = _ -> loadIndex.incrementAndGet() % 12 != 0;
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(advanceUntilGone("model.0")).isFinite();
+        assertThat(loadIndex).hasValue(43);
+    }
+
+    @Test
+    void fullPoolKeepsMostElasticReplicasDuringARollout() {
+        startPool(10, Priority.STANDARD, 2048, 0, 0);
+        pool.ratesByModel.put(MODEL, 1000.0);
+        pool.advanceSeconds(10);
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(pool.advanceUntil(() -> {
+                    assertThat(pool.listReady(MODEL)).hasSizeGreaterThanOrEqualTo(8);
+                    return pool.countReady(MODEL, "model.0") == 0;
+                }))
+                .isFinite();
     }
 
     @ParameterizedTest

@@ -111,13 +111,14 @@ class RolloutSafetyTest {
         assertThat(finishRollout()).isEqualTo(expectedPhase);
     }
 
-    @Test
-    void modelWithoutRequestsDoesNotWaitForAny() {
-        startPool(2, 0);
+    @ParameterizedTest
+    @CsvSource({"0, 7", "200, 5"})
+    void canaryEndsSoonWithoutRequestsAndSoonerWithMany(double rate, double maxSeconds) {
+        startPool(2, rate);
         pool.startRollout(MODEL, "model.1");
 
         assertThat(pool.advanceUntil(() -> getRollout().phase().equals("rolling")))
-                .isLessThan(7);
+                .isLessThan(maxSeconds);
     }
 
     @Test

@@ -52,6 +52,7 @@ final class SimulatedWorker {
             return pool.scheduler.schedule(delayNanos, () -> runTask(task));
         }
     };
+    private final List<ReplicaHost.Events> readyProcesses = new ArrayList<>();
     private final double slowdown;
     private int loadingCount;
     private boolean paused;
@@ -113,6 +114,10 @@ final class SimulatedWorker {
         if (pool.sessionsById.remove(id, this)) {
             pool.leader.onSessionClosed(id);
         }
+    }
+
+    void crashReplicas() {
+        List.copyOf(readyProcesses).forEach(events -> events.onFailed(ReplicaFailure.Kind.CRASHED, "exit status 139"));
     }
 
     void pause(long nanos) {
@@ -258,6 +263,7 @@ final class SimulatedWorker {
                 if (pool.unloadableDigests.contains(digest) || !pool.loadable.test(model)) {
                     events.onFailed(ReplicaFailure.Kind.LOAD_FAILED, "invalid header");
                 } else if (!pool.hangingDigests.contains(digest)) {
+                    readyProcesses.add(events);
                     events.onReady(
                             pool.signaturesByDigest.getOrDefault(digest, ModelSignature.getDefaultInstance()),
                             pool.getServiceNanos(model.getName()));
@@ -267,6 +273,7 @@ final class SimulatedWorker {
             @Override
             public void stopProcess() {
                 stopped = true;
+                readyProcesses.remove(events);
                 scheduler.schedule(EXIT_NANOS, events::onExited);
             }
 

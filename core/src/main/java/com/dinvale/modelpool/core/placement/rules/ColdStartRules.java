@@ -35,9 +35,10 @@ public final class ColdStartRules {
                 // The wait is only an estimate. A busy model gets more of the slack, so that it is admitted to the
                 // queue.
                 boolean busy = model.getDemand().getRate(DemandEstimator.Rate.OFFERED, nowNanos) >= 1;
+                double share = busy ? LOADS.busyQueueSlackShare() : LOADS.queueSlackShare();
                 if (model.getPendingNanos(Purpose.DEMAND, nowNanos)
                                 <= nowNanos - state.getRound().startNanos()
-                        && state.estimateStartWaitNanos(queuedCount) > getSlackNanos(model) / (busy ? 2 : 4)) {
+                        && state.estimateStartWaitNanos(queuedCount) > getSlackNanos(model) * share) {
                     actions.add(new Action.SetPendingCause(model, Purpose.DEMAND, PendingCause.OVERLOADED));
                 } else {
                     queuedCount++;
@@ -56,7 +57,8 @@ public final class ColdStartRules {
     static boolean isQueued(ClusterState state, ModelState model) {
         return state.getReplicas(model).isEmpty()
                 && model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
-                && model.getPendingNanos(Purpose.DEMAND, state.getNanos()) < getSlackNanos(model) * 3 / 4;
+                && model.getPendingNanos(Purpose.DEMAND, state.getNanos())
+                        < getSlackNanos(model) * LOADS.maxQueueSlackShare();
     }
 
     /** Returns the models whose requests the gateways should refuse. */
@@ -84,9 +86,9 @@ public final class ColdStartRules {
             return artifacts.isStoreDown(nowNanos)
                             && artifacts.getHolders(version.getDigest()).isEmpty()
                     ? BlockedModel.Cause.STORE_DOWN
-                    : model.isFailing(version, nowNanos) ? BlockedModel.Cause.LOADS_FAIL : null;
+                    : model.getBackoffs().isFailing(version, nowNanos) ? BlockedModel.Cause.LOADS_FAIL : null;
         }
-        if (model.isBackingOff(version, nowNanos)) {
+        if (model.getBackoffs().isDelayed(version, nowNanos)) {
             return BlockedModel.Cause.LOADS_FAIL;
         }
         // An older outcome says little, so the next request waits for a new search.

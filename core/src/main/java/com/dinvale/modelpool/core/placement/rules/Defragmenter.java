@@ -60,7 +60,6 @@ final class Defragmenter {
         List<Replica> movable = source.getOccupancy().getReplicas().stream()
                 .filter(replica ->
                         replica.isPinned() && replica.isReady() && replica.getMemoryBytes() < model.getMemoryBytes())
-                .sorted(Comparator.comparing(replica -> replica.getModel().isCritical()))
                 .toList();
         List<Replica> moved = new ArrayList<>();
         for (Replica replica : movable) {

@@ -158,8 +158,10 @@ public final class DemandRules {
         long nowNanos = state.getNanos();
         boolean halted = phase == Rollout.Phase.HALTED;
         List<Replica> replicas = state.getReplicas(model);
+        // In a full pool a successor evicts its predecessor, so the loading ones count toward the batch too.
         double batchSize = Math.ceil(ROLLOUT.unpinnedBatchShare() * replicas.size() - SLOT_TOLERANCE)
-                - state.countReplicas(model, Replica::isRetiring);
+                - state.countReplicas(
+                        model, replica -> replica.isRetiring() || !(replica.isReady() || replica.isStandby()));
         boolean successorsPending = model.isFailingToLoad(nowNanos)
                 || model.getPendingCause(Purpose.DEMAND) == PendingCause.DEFERRED
                 || replicas.stream()

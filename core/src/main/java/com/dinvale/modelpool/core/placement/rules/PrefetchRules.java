@@ -13,6 +13,7 @@ import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +34,13 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance is one pass over the models, which a large pool spreads over many rounds.
  */
 public final class PrefetchRules {
+    private record Goal(ModelState model, boolean forSurge) {}
+
     private record Choice(Occupancy occupancy, double cost) {}
 
     private final ClusterState state;
     private final ArtifactState artifacts;
-    private final List<ModelState> models;
+    private final Queue<Goal> goals = new ArrayDeque<>();
     /** The cache's bytes that replicas and the goals so far leave, for each schedulable worker. */
     private final Map<WorkerState, Long> freeBytesByWorker = new LinkedHashMap<>();
     /** The workers whose copy of a digest, present or planned, {@link #freeBytesByWorker} accounts for. */
@@ -45,8 +49,6 @@ public final class PrefetchRules {
     private final List<Action> actions = new ArrayList<>();
     private final Map<ModelState, PrefetchPlan.Readiness> readinessByModel = new HashMap<>();
     private LoadBudget budget;
-    /** Each model has two goals: its index for the reserve, and that plus the number of models for a surge. */
-    private int goalIndex;
     /** No cache has free space for an artifact of this size. */
     private long minOversizedBytes = Long.MAX_VALUE;
 
@@ -58,7 +60,8 @@ public final class PrefetchRules {
     public PrefetchRules(ClusterState state) {
         this.state = state;
         artifacts = state.getArtifacts();
-        models = state.getModels();
+        state.getModels().forEach(model -> goals.add(new Goal(model, false)));
+        state.getModels().forEach(model -> goals.add(new Goal(model, true)));
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         state.getOccupancies().forEach(this::addWorker);
     }
@@ -67,15 +70,16 @@ public final class PrefetchRules {
     public List<Action> planNextGoals() {
         actions.clear();
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
-        for (visitCount = 0; visitCount < WORK.prefetchVisitsPerRound() && goalIndex < 2 * models.size(); goalIndex++) {
-            planModel(models.get(goalIndex % models.size()), goalIndex >= models.size());
+        visitCount = 0;
+        while (visitCount < WORK.prefetchVisitsPerRound() && !goals.isEmpty()) {
+            planGoal(goals.remove());
         }
         return List.copyOf(actions);
     }
 
     /** Returns null until the pass has ended. */
     public @Nullable PrefetchPlan findPlan() {
-        return goalIndex < 2 * models.size()
+        return !goals.isEmpty()
                 ? null
                 : new PrefetchPlan(
                         readinessByModel, pendingCopies, pendingBytes, Math.max(1, budget.getChargedWorkerCount()));
@@ -101,14 +105,17 @@ public final class PrefetchRules {
         }
     }
 
-    private void planModel(ModelState model, boolean forSurge) {
+    private void planGoal(Goal goal) {
+        ModelState model = goal.model();
         ApprovedArtifact artifact =
                 model.findArtifact(model.getRollout().getTargetVersion().getDigest());
         if (artifact == null || state.getPolicy().findApproval(model.getName(), artifact.getDigest()) == null) {
             return;
         }
         // Twice the replacements, because some of the chosen workers fail with the reserve, or are full by then.
-        int count = Math.max(model.getReserveReplicas(), forSurge ? ReplicaTargets.countQuotaReplicas(state, model) : 1)
+        int count = Math.max(
+                        model.getReserveReplicas(),
+                        goal.forSurge() ? ReplicaTargets.countQuotaReplicas(state, model) : 1)
                 + 2 * ReplicaTargets.countFailoverReplicas(model);
         int requiredCount = Math.min(count, freeBytesByWorker.size());
         Set<WorkerState> holders = artifacts.getHolders(artifact.getDigest());

@@ -30,7 +30,7 @@ public final class StandbyRules {
             int count = state.countReplicas(model, Replica::isStandby);
             if (count < computeTarget(state, model, count)
                     && model.getRollout().getPhase() != Rollout.Phase.CANARY
-                    && !model.isBackingOff(model.getRollout().getSafeVersion(), state.getNanos())) {
+                    && !model.getBackoffs().isDelayed(model.getRollout().getSafeVersion(), state.getNanos())) {
                 counts.put(model, count);
                 modelsByRank
                         .computeIfAbsent(ReplicaTargets.getStandbyRank(model, count + 1), _ -> new ArrayList<>())

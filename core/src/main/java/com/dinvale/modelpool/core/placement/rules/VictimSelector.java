@@ -138,7 +138,9 @@ final class VictimSelector {
                 || (replica.isReady()
                         && !replica.isCanary()
                         && nowNanos - replica.getReadyNanos()
-                                >= Math.max(RESIDENCY.minResidencyNanos(), 2 * model.getLoadNanos()));
+                                >= Math.max(
+                                        RESIDENCY.minResidencyNanos(),
+                                        RESIDENCY.minResidencyLoadCount() * model.getLoadNanos()));
     }
 
     /** The cost rises with the requests that would miss the replica. */

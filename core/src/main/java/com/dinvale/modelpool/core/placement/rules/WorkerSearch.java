@@ -77,9 +77,9 @@ final class WorkerSearch {
                 getZone(replica.getWorker()).pinnedCount++;
             }
         }
-        if (loadLimit > 0 && model.isFailing(request.version(), nowNanos)) {
+        if (loadLimit > 0 && model.getBackoffs().isFailing(request.version(), nowNanos)) {
             failing = true;
-            remainingLoadCount = loading || model.isBackingOff(request.version(), nowNanos) ? 0 : 1;
+            remainingLoadCount = loading || model.getBackoffs().isDelayed(request.version(), nowNanos) ? 0 : 1;
         }
         if (remainingLoadCount > 0 && isBudgetSpent()) {
             deferred = true;
@@ -109,7 +109,7 @@ final class WorkerSearch {
         if (candidate == null || candidate.existing() != null) {
             return 0;
         }
-        if (occupancy.getWorker().isBackingOff(model.getName(), state.getNanos())) {
+        if (occupancy.getWorker().getBackoffs().isDelayed(model.getName(), state.getNanos())) {
             failing = true;
             return 0;
         }

@@ -71,12 +71,12 @@ public final class ArtifactState {
 
     /** One digest that cannot be fetched may only be missing from the store, so it takes two. */
     public boolean isStoreDown(long nowNanos) {
-        return failedStoreDigests.size() > 1 && nowNanos - storeFailureNanos < LOADS.failureExpiryNanos() / 2;
+        return failedStoreDigests.size() > 1 && nowNanos - storeFailureNanos < LOADS.storeOutageNanos();
     }
 
     void recordFailedFetch(String digest, long nowNanos) {
         if (!holdersByDigest.containsKey(digest)) {
-            if (nowNanos - storeFailureNanos >= LOADS.failureExpiryNanos() / 2) {
+            if (nowNanos - storeFailureNanos >= LOADS.storeOutageNanos()) {
                 failedStoreDigests.clear();
             }
             failedStoreDigests.add(digest);

@@ -48,11 +48,7 @@ final class AssignmentQueue {
         boolean urgent = !replica.isReady()
                 || replica.isPinned() != replica.isPinnedOnWorker()
                 || (replica.isPinned() && replica.getModel().isCritical());
-        Changes changes = getChanges(replica.getWorker(), urgent);
-        changes.replicas().add(replica);
-        if (replica.isPinned()) {
-            changesByWorker.putFirst(replica.getWorker(), changes);
-        }
+        getChanges(replica.getWorker(), urgent).replicas().add(replica);
     }
 
     void addEviction(WorkerState worker, String model, String digest, Eviction.Cause cause) {

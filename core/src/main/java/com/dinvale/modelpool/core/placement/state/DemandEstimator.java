@@ -83,8 +83,7 @@ public final class DemandEstimator {
         if (isIdle(nowNanos)) {
             return 0;
         }
-        // A gateway that has missed two reports of the model has no traffic for it.
-        windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos > 2.4 * DEMAND.windowNanos());
+        windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos > DEMAND.windowExpiryNanos());
         double recent = 0;
         for (GatewayWindow window : windowsByGateway.values()) {
             recent += window.sustainedRate;
@@ -117,7 +116,7 @@ public final class DemandEstimator {
             count += offeredCount;
             started = true;
             lastReportNanos = nowNanos;
-            if (spanNanos >= 0.8 * DEMAND.windowNanos()) {
+            if (spanNanos >= DEMAND.minWindowNanos()) {
                 double rate = (double) count * SECOND / spanNanos;
                 sustainedRate = Math.min(rate, lastRate);
                 lastRate = rate;

@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
-import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.RESIDENCY;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
@@ -13,9 +12,7 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +26,7 @@ public final class ModelState {
     private final DemandEstimator demand;
     private final VersionHistory history;
     private final SlotEstimate slots;
-    private final Map<ReplicaVersion, Backoff> backoffs = new HashMap<>();
+    private final Backoffs<ReplicaVersion> backoffs = new Backoffs<>();
     private final Map<Purpose, Outcome> outcomes = new EnumMap<>(Purpose.class);
     private ModelPolicy policy;
     private Rollout rollout;
@@ -147,19 +144,13 @@ public final class ModelState {
                 / Math.max(DEMAND.minSlots(), suppliedSlots);
     }
 
-    /** Returns whether the loads of {@code version} keep failing, so that only one at a time may run. */
-    public boolean isFailing(ReplicaVersion version, long nowNanos) {
-        Backoff backoff = backoffs.get(version);
-        return backoff != null && backoff.isActive(nowNanos);
+    /** While the loads of a version keep failing, only one at a time may run. */
+    public Backoffs<ReplicaVersion> getBackoffs() {
+        return backoffs;
     }
 
     public boolean isFailingToLoad(long nowNanos) {
-        return isFailing(rollout.getTargetVersion(), nowNanos);
-    }
-
-    public boolean isBackingOff(ReplicaVersion version, long nowNanos) {
-        Backoff backoff = backoffs.get(version);
-        return backoff != null && backoff.isWaiting(nowNanos);
+        return backoffs.isFailing(rollout.getTargetVersion(), nowNanos);
     }
 
     public PendingCause getPendingCause(Purpose purpose) {
@@ -214,9 +205,7 @@ public final class ModelState {
 
     void setPolicy(ModelPolicy next) {
         policy = next;
-        Predicate<ReplicaVersion> approved = version -> findArtifact(version.getDigest()) != null;
-        history.retainVersions(approved);
-        backoffs.keySet().removeIf(approved.negate());
+        history.retainVersions(version -> findArtifact(version.getDigest()) != null);
         if (!createVersion(next.getActiveDigest()).equals(rollout.getVersion())) {
             rollout = startRollout();
         }
@@ -224,7 +213,7 @@ public final class ModelState {
 
     private Rollout startRollout() {
         ReplicaVersion version = createVersion(policy.getActiveDigest());
-        backoffs.remove(version);
+        backoffs.clearFailures(version);
         history.resetStatistics();
         peakMemoryBytes = 0;
         return new Rollout(version, history, heldCanary);
@@ -261,7 +250,7 @@ public final class ModelState {
             loadNanos = status.getLoadNanos();
         }
         if (loaded) {
-            backoffs.remove(version);
+            backoffs.clearFailures(version);
         }
     }
 
@@ -272,9 +261,5 @@ public final class ModelState {
     void recordFailure(ReplicaVersion version, ReplicaFailure failure, PlacementEvent event) {
         lastFailure = event;
         rollout.recordFailure(version, failure);
-    }
-
-    void recordFailedLoad(ReplicaVersion version, long nowNanos) {
-        backoffs.computeIfAbsent(version, _ -> new Backoff()).recordFailure(LOADS.failureCount() - 1, nowNanos);
     }
 }

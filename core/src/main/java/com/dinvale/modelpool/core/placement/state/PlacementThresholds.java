@@ -15,21 +15,26 @@ public final class PlacementThresholds {
             /* criticalRecoveryNanos= */ 4500 * MILLISECOND,
             /* reconnectNanos= */ 100 * MILLISECOND,
             /* discoveryNanos= */ 3500 * MILLISECOND,
+            /* maxDiscoveryNanos= */ 14 * SECOND,
             /* joinGapNanos= */ 750 * MILLISECOND,
             /* propagationNanos= */ 200 * MILLISECOND);
     public static final Demand DEMAND = new Demand(
             /* windowNanos= */ 50 * MILLISECOND,
+            /* minWindowNanos= */ 40 * MILLISECOND,
+            /* windowExpiryNanos= */ 120 * MILLISECOND,
             /* surgeDeviations= */ 3,
             /* meanSeconds= */ 2,
             /* popularitySeconds= */ 60,
             /* popularRequestCount= */ 4,
             /* serviceRiseSeconds= */ 8,
+            /* maxServiceFactor= */ 2,
             /* defaultServiceNanos= */ 50 * MILLISECOND,
             /* idleNanos= */ 5 * SECOND,
             /* headroom= */ 1.15,
             /* scaleMargin= */ 1.2,
             /* shortfallRatio= */ 0.005,
             /* maxCorrection= */ 4,
+            /* correctionDecay= */ 0.95,
             /* minSlots= */ 0.05,
             /* urgentRate= */ 4);
     public static final Work WORK = new Work(
@@ -48,11 +53,16 @@ public final class PlacementThresholds {
             /* maxBackoffNanos= */ 16 * SECOND,
             /* failureExpiryNanos= */ 60 * SECOND,
             /* failureCount= */ 3,
+            /* storeOutageNanos= */ 30 * SECOND,
             /* startTimeoutNanos= */ 10 * SECOND,
+            /* queueSlackShare= */ 0.25,
+            /* busyQueueSlackShare= */ 0.5,
+            /* maxQueueSlackShare= */ 0.75,
             /* prefetchRetryNanos= */ 300 * SECOND,
             /* prefetchesPerStart= */ 8);
     public static final Residency RESIDENCY = new Residency(
             /* minResidencyNanos= */ 5 * SECOND,
+            /* minResidencyLoadCount= */ 2,
             /* hysteresis= */ 2,
             /* priorityWeight= */ 4,
             /* recentUseNanos= */ 300 * SECOND,
@@ -92,6 +102,7 @@ public final class PlacementThresholds {
      * @param reconnectNanos a live worker whose link closed has dialled again by then
      * @param discoveryNanos every live node has dialled a new leader or worker by then. With an election and a round,
      *     it must stay below the 5 s in which an acknowledged change is applied
+     * @param maxDiscoveryNanos standby replicas and prefetches wait no longer for workers that keep joining
      * @param joinGapNanos without a new worker for this long, no more are expected
      * @param propagationNanos gateways have learned of a ready replica by then
      */
@@ -103,6 +114,7 @@ public final class PlacementThresholds {
             long criticalRecoveryNanos,
             long reconnectNanos,
             long discoveryNanos,
+            long maxDiscoveryNanos,
             long joinGapNanos,
             long propagationNanos) {}
 
@@ -110,33 +122,41 @@ public final class PlacementThresholds {
      * How rates become required slots.
      *
      * @param windowNanos the period of a gateway's reports; a surge must last for two
+     * @param minWindowNanos reports that come early are joined until they span this long
+     * @param windowExpiryNanos a gateway that has omitted a model from two reports has no traffic for it
      * @param surgeDeviations standard deviations above the mean rate that Poisson noise does not reach
      * @param meanSeconds time constant of the mean rates
      * @param popularitySeconds time constant of the rates that rank idle replicas and of the baseline of errors
      * @param popularRequestCount requests within that time at which an idle replica has half of its highest value
      * @param serviceRiseSeconds time constant of a rising service time, so that a stall starts no loads
+     * @param maxServiceFactor a reported service time counts as at most this multiple of the estimate
      * @param defaultServiceNanos the service time of a model that has never been loaded
      * @param idleNanos a model without a request for this long has no demand; also the period of scale-in
      * @param headroom slots per busy slot, besides the square root of the busy slots
      * @param scaleMargin scale-in keeps this multiple of the peak, and a shortfall raises the estimate by it
      * @param shortfallRatio share of requests without a result that shows the estimate to be too low
      * @param maxCorrection limit on the factor by which shortfalls raise the estimate
+     * @param correctionDecay that factor is multiplied by this in each second without a shortfall
      * @param minSlots a replica that gets fewer slots is not worth a load
      * @param urgentRate requests per second without a slot from which a model passes others in the queue for loads
      */
     public record Demand(
             long windowNanos,
+            long minWindowNanos,
+            long windowExpiryNanos,
             double surgeDeviations,
             double meanSeconds,
             double popularitySeconds,
             double popularRequestCount,
             double serviceRiseSeconds,
+            long maxServiceFactor,
             long defaultServiceNanos,
             long idleNanos,
             double headroom,
             double scaleMargin,
             double shortfallRatio,
             double maxCorrection,
+            double correctionDecay,
             double minSlots,
             double urgentRate) {}
 
@@ -173,7 +193,12 @@ public final class PlacementThresholds {
      * @param maxBackoffNanos limit on that delay
      * @param failureExpiryNanos failures are forgotten after this long without another
      * @param failureCount fewer failures than this may be chance
+     * @param storeOutageNanos the store counts as down for this long after failed fetches
      * @param startTimeoutNanos a start or prefetch without a sign of progress no longer counts against the budget
+     * @param queueSlackShare a model without a replica is queued if the estimated wait is within this share of its slack:
+     *     its deadline less its load time
+     * @param busyQueueSlackShare the same from one request per second
+     * @param maxQueueSlackShare it leaves the queue after this share of its slack
      * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
      * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
      */
@@ -182,14 +207,19 @@ public final class PlacementThresholds {
             long maxBackoffNanos,
             long failureExpiryNanos,
             int failureCount,
+            long storeOutageNanos,
             long startTimeoutNanos,
+            double queueSlackShare,
+            double busyQueueSlackShare,
+            double maxQueueSlackShare,
             long prefetchRetryNanos,
             int prefetchesPerStart) {}
 
     /**
      * When a replica is evicted for another.
      *
-     * @param minResidencyNanos an elastic replica is evicted for other demand only after this long, or two load times
+     * @param minResidencyNanos an elastic replica is evicted for other demand only after this long
+     * @param minResidencyLoadCount and only after this many of its load times
      * @param hysteresis it then is evicted only for this multiple of its own model's pressure
      * @param priorityWeight pressure of a priority relative to the next lower one
      * @param recentUseNanos a standby load keeps the only replica of a model that was requested within this time
@@ -197,6 +227,7 @@ public final class PlacementThresholds {
      */
     public record Residency(
             long minResidencyNanos,
+            int minResidencyLoadCount,
             double hysteresis,
             double priorityWeight,
             long recentUseNanos,

@@ -94,7 +94,8 @@ public final class SlotEstimate {
         shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
         if (demand.getServiceNanos() > 0) {
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
-            long differenceNanos = Math.min(demand.getServiceNanos(), 2 * serviceNanos) - serviceNanos;
+            long differenceNanos =
+                    Math.min(demand.getServiceNanos(), DEMAND.maxServiceFactor() * serviceNanos) - serviceNanos;
             serviceNanos += serviceNanos == 0
                     ? demand.getServiceNanos()
                     : (long) (differenceNanos * seconds / (differenceNanos > 0 ? DEMAND.serviceRiseSeconds() : 1));
@@ -134,7 +135,7 @@ public final class SlotEstimate {
         if (shortfall && shortfallSeen) {
             correction = Math.min(DEMAND.maxCorrection(), DEMAND.scaleMargin() * slots / addHeadroom(busySlots));
         } else if (comparable && !shortfall) {
-            correction = Math.max(1, 0.95 * correction);
+            correction = Math.max(1, DEMAND.correctionDecay() * correction);
         }
         shortfallSeen = shortfall;
         correctionNanos = nowNanos;

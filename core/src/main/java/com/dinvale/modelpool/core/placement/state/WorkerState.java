@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One worker's session and liveness. Unless stated otherwise, its times are those of the pause-aware clock. */
 public final class WorkerState {
     private final String id;
-    private final Map<String, Backoff> backoffsByModel = new HashMap<>();
+    private final Backoffs<String> backoffsByModel = new Backoffs<>();
     /** When each gateway last reported that it has no link to the worker. */
     private final Map<String, Long> missingLinkNanosByGateway = new HashMap<>();
 
@@ -128,16 +128,9 @@ public final class WorkerState {
         return spec.getAllowsProcessRuntime() || !version.getRuntime().equals("process");
     }
 
-    /** {@code nowNanos} is on the real clock. */
-    public boolean isBackingOff(String model, long nowNanos) {
-        Backoff backoff = backoffsByModel.get(model);
-        return backoff != null && backoff.isWaiting(nowNanos);
-    }
-
-    /** A replica that was ready is loaded again at once the first time. {@code nowNanos} is on the real clock. */
-    void recordFailure(String model, boolean wasReady, long nowNanos) {
-        backoffsByModel.values().removeIf(backoff -> backoff.isExpired(nowNanos));
-        backoffsByModel.computeIfAbsent(model, _ -> new Backoff()).recordFailure(wasReady ? 1 : 0, nowNanos);
+    /** The keys are the names of models, and the times are on the real clock. */
+    public Backoffs<String> getBackoffs() {
+        return backoffsByModel;
     }
 
     int getIndex() {

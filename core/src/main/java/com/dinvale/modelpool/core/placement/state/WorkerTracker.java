@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.MILLISECOND;
 
 import com.dinvale.modelpool.api.PauseAwareClock;
@@ -209,7 +210,8 @@ public final class WorkerTracker {
         ModelState model = replica.getModel();
         model.recordFailure(replica.getVersion(), failure, event);
         model.markChanged(nowNanos);
-        worker.recordFailure(model.getName(), replica.isReady(), nowNanos);
+        // A replica that was ready is loaded again at once the first time.
+        worker.getBackoffs().recordFailure(model.getName(), replica.isReady() ? 1 : 0, nowNanos);
         boolean local = failure.getKind() == ReplicaFailure.Kind.REJECTED;
         if (failure.getKind() == ReplicaFailure.Kind.FETCH_FAILED) {
             state.getArtifacts().recordFailedFetch(failure.getDigest(), nowNanos);
@@ -218,7 +220,7 @@ public final class WorkerTracker {
                     .anyMatch(other -> other.isServing() && other.getDigest().equals(failure.getDigest()));
         }
         if (!replica.isReady() && !local) {
-            model.recordFailedLoad(replica.getVersion(), nowNanos);
+            model.getBackoffs().recordFailure(replica.getVersion(), LOADS.failureCount() - 1, nowNanos);
         }
     }
 
