@@ -33,7 +33,7 @@ class ColdStartTest {
                 workerCount,
                 SimulatedPool.createSpec(2, 3072, maxModels).toBuilder()
                         .setMachineId("shared")
-                        .setMachineCpuCount(8)
+                        .setMachineCpuCount(4)
                         .build());
         pool.addModels(models);
         pool.waitUntilSettled();

@@ -127,7 +127,7 @@ class PlannerDemandTest {
                 100,
                 SimulatedPool.createSpec(2, 3072, 3).toBuilder()
                         .setMachineId("shared")
-                        .setMachineCpuCount(8)
+                        .setMachineCpuCount(4)
                         .build());
         startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
 

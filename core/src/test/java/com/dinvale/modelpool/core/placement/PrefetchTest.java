@@ -150,4 +150,16 @@ class PrefetchTest {
         pool.advanceSeconds(0.05);
         assertThat(pool.loadCount).isEqualTo(loadCount + 1);
     }
+
+    @Test
+    void machineStartsNoPrefetchWhileAReplicaLoads() {
+        pool.addWorkers(
+                40,
+                SPEC.toBuilder().setMachineId("shared").setMachineCpuCount(8).build());
+        pool.addModels(createModel("model", 64, 100));
+
+        assertThat(pool.advanceUntil(() -> pool.prefetchCount > 0)).isFinite();
+
+        assertThat(pool.listReady("model")).hasSize(1);
+    }
 }

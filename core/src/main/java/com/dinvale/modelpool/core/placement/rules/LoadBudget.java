@@ -16,9 +16,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The one limit on loads: a machine runs one process start, or a few prefetches, per CPU. A load counts only those of its own or
+ * The one limit on loads: a machine runs a few process starts or prefetches per CPU. A load counts only those of its own or
  * a higher rank, so it never waits for a lower one. A process that has started no longer counts, however long its model
- * takes to load.
+ * takes to load, except that prefetches wait for it (journal/load-budget.md).
  */
 final class LoadBudget {
     /** From lowest to highest. */
@@ -37,6 +37,9 @@ final class LoadBudget {
     private final Rank rank;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
     private final Set<WorkerState> chargedWorkers = new HashSet<>();
+    /** The machines that start no prefetch; empty for the other ranks. */
+    private final Set<String> loadingMachineIds = new HashSet<>();
+
     private int fullMachineCount;
 
     LoadBudget(ClusterState state, Rank rank) {
@@ -55,7 +58,16 @@ final class LoadBudget {
             if (worker.isSchedulable() && state.getArtifacts().findPrefetch(worker, nowNanos) != null) {
                 chargeLoad(worker);
             }
+            if (worker.isSchedulable() && occupancy.hasReplica(replica -> isUrgentLoad(replica, nowNanos))) {
+                loadingMachineIds.add(worker.getMachineId());
+            }
         }
+    }
+
+    private static boolean isUrgentLoad(Replica replica, long nowNanos) {
+        return !replica.isReady()
+                && !replica.isStandby()
+                && nowNanos - replica.getCreatedNanos() < LOADS.startTimeoutNanos();
     }
 
     /** Returns whether no machine has any budget left. */
@@ -67,6 +79,7 @@ final class LoadBudget {
     boolean allowsLoad(Occupancy occupancy) {
         WorkerState worker = occupancy.getWorker();
         return countsByMachine.getOrDefault(worker.getMachineId(), 0) < getLimit(worker)
+                && !loadingMachineIds.contains(worker.getMachineId())
                 && (rank.compareTo(Rank.NORMAL) >= 0
                         || !(chargedWorkers.contains(worker)
                                 || occupancy.hasReplica(replica -> replica.getState() == ReplicaState.FETCHING)));

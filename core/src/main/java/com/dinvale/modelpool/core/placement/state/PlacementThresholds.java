@@ -59,7 +59,8 @@ public final class PlacementThresholds {
             /* busyQueueSlackShare= */ 0.5,
             /* maxQueueSlackShare= */ 0.75,
             /* prefetchRetryNanos= */ 300 * SECOND,
-            /* prefetchesPerStart= */ 8);
+            /* startsPerCpu= */ 2,
+            /* prefetchesPerStart= */ 4);
     public static final Residency RESIDENCY = new Residency(
             /* minResidencyNanos= */ 5 * SECOND,
             /* minResidencyLoadCount= */ 2,
@@ -200,6 +201,7 @@ public final class PlacementThresholds {
      * @param busyQueueSlackShare the same from one request per second
      * @param maxQueueSlackShare it leaves the queue after this share of its slack
      * @param prefetchRetryNanos bounds the transfers to a worker whose prefetch fails or is evicted from its cache
+     * @param startsPerCpu a start also waits, for an evicted process to exit and for the next round
      * @param prefetchesPerStart a prefetch mostly waits, so this many count as one process start
      */
     public record Loads(
@@ -213,6 +215,7 @@ public final class PlacementThresholds {
             double busyQueueSlackShare,
             double maxQueueSlackShare,
             long prefetchRetryNanos,
+            int startsPerCpu,
             int prefetchesPerStart) {}
 
     /**

@@ -63,7 +63,8 @@ public final class WorkerState {
 
     /** Returns how many processes the worker's machine may start at a time. */
     public int getMachineBudget() {
-        return spec.getMachineCpuCount() > 0 ? spec.getMachineCpuCount() : Math.max(1, spec.getSlotCount());
+        int cpuCount = spec.getMachineCpuCount() > 0 ? spec.getMachineCpuCount() : Math.max(1, spec.getSlotCount());
+        return cpuCount * PlacementThresholds.LOADS.startsPerCpu();
     }
 
     /** Returns the last report of this session, if there is one. */
