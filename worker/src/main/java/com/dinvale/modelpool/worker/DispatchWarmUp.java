@@ -22,8 +22,8 @@ import io.netty.buffer.Unpooled;
 
 /** Runs attempts through a throwaway dispatch endpoint, so that a worker's first request loads and links no class. */
 final class DispatchWarmUp implements ReplicaExecutor<ByteBuf> {
-    /** Enough for the first tier of compilation. */
-    private static final int ATTEMPT_COUNT = 400;
+    /** Compiling this code as well would delay the start (journal/start-permits.md). */
+    private static final int ATTEMPT_COUNT = 4;
 
     private static final String NAME = "warm-up";
 
