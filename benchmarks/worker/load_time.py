@@ -28,9 +28,8 @@ def set_page_cache(pool: Pool, role: str, resident: bool) -> None:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def measure_loads(pool: Pool, size_mib: int, priority: str) -> None:
+def measure_loads(pool: Pool, size_mib: int) -> None:
     neighbour, large = pool.push_model("neighbour", 100, 0, 32), pool.push_model("large", 100, 3000, size_mib)
-    large["priority"] = priority
     for source, client_count in [("store", 0), *((s, c) for s in ("cache", "disk") for c in (0, BUSY_CLIENT_COUNT))]:
         pool.apply_models(neighbour)
         set_page_cache(pool, "store", source == "store")
@@ -46,10 +45,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("installation", type=Path, help="a checkout or an installation")
     parser.add_argument("--size-mib", type=int, default=2048)
-    parser.add_argument("--priority", default="standard", help="of the large model")
     arguments = parser.parse_args()
     with start_pool(arguments.installation) as pool:
-        measure_loads(pool, arguments.size_mib, arguments.priority)
+        measure_loads(pool, arguments.size_mib)
 
 
 if __name__ == "__main__":

@@ -107,6 +107,19 @@ class VerifiedImageTest {
         }
     }
 
+    @Test
+    void copyUnmapsTheResidentFileInOrderToReuseItsPages() throws IOException {
+        artifact = fleet.pushArtifact(LARGE_BYTES, 1);
+        worker.prefetch(artifact);
+        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Rss") >= LARGE_BYTES);
+
+        try (FileChannel _ = FileChannel.open(worker.getCachedFile(artifact, ""), WRITE)) {
+            assertSealed(worker.loadImage(worker.acquire(artifact, Priority.BULK)));
+        }
+
+        TransferFleet.waitUntil(() -> readMappedBytes(artifact, "Size") == 0);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {30 << 20, LARGE_BYTES - 1, LARGE_BYTES})
     void largeFileThatWasChangedCostsARefetch(int offset) throws IOException {

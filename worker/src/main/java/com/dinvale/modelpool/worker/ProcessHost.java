@@ -2,7 +2,6 @@ package com.dinvale.modelpool.worker;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.artifact.ArtifactLease;
 import com.dinvale.modelpool.artifact.VerifiedImage;
@@ -39,10 +38,7 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
         ModelProcess process = processes.createProcess(model, events, new ArtifactImage() {
             @Override
             public CompletableFuture<VerifiedImage> loadImage() {
-                return lease.loadImage(
-                        model.getPriority() == Priority.CRITICAL
-                                ? isolation::registerCriticalLoaderThread
-                                : isolation::registerLoaderThread);
+                return lease.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
             }
 
             @Override

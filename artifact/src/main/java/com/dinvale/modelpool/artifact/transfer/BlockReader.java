@@ -22,9 +22,6 @@ final class BlockReader implements Closeable {
     /** Several readers take turns, which defeats the kernel's own read-ahead. */
     private static final long READ_AHEAD_BYTES = 16 << 20;
 
-    /** A smaller file stays in the page cache, where peers read it. */
-    private static final long MIN_RECYCLED_FILE_BYTES = 64 << 20;
-
     private static final int O_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
@@ -54,7 +51,8 @@ final class BlockReader implements Closeable {
         int length = (int) Math.min(BLOCK_BYTES, sizeBytes - offset);
         Libc.callFunction(FADVISE, descriptor, offset + READ_AHEAD_BYTES, length, POSIX_FADV_WILLNEED);
         ByteBuf data = FileSlices.readSlice(ByteBufAllocator.DEFAULT, channel, offset, length);
-        if (sizeBytes >= MIN_RECYCLED_FILE_BYTES) {
+        // A smaller file stays in the page cache, where peers read it.
+        if (sizeBytes >= MappedFile.MIN_BYTES) {
             Libc.callFunction(FADVISE, descriptor, offset, length, POSIX_FADV_DONTNEED);
         }
         return data;

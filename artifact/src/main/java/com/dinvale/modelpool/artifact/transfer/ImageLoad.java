@@ -45,6 +45,7 @@ final class ImageLoad {
     private static final Logger LOG = LoggerFactory.getLogger(ImageLoad.class);
 
     private final Executor loop;
+    private final Runnable copyListener;
     private final ApprovedArtifact artifact;
     private final CompletableFuture<VerifiedImage> result;
     private final MemoryFile copy;
@@ -67,14 +68,16 @@ final class ImageLoad {
         }
     }
 
-    /** {@code result} completes on the loop. */
+    /** {@code result} completes on the loop, where {@code copyListener} also runs if a large file must be copied. */
     ImageLoad(
             Executor loop,
             Runnable threadInitializer,
+            Runnable copyListener,
             ApprovedArtifact artifact,
             CompletableFuture<VerifiedImage> result)
             throws IOException {
         this.loop = loop;
+        this.copyListener = copyListener;
         this.artifact = artifact;
         this.result = result;
         copy = new MemoryFile(artifact.getDigest());
@@ -136,7 +139,8 @@ final class ImageLoad {
                         damageListener.accept(String.valueOf(damage.getMessage()));
                     } else {
                         failLoad(new OperationFailedException(
-                                "cannot copy " + artifact.getDigest() + " to memory: " + failure.getCause(), failure));
+                                "cannot load " + artifact.getDigest() + " into memory: " + failure.getCause(),
+                                failure));
                     }
                 },
                 loop);
@@ -159,6 +163,9 @@ final class ImageLoad {
         leasedFile = leased;
         AtomicInteger nextIndex = new AtomicInteger();
         if (leased == null) {
+            if (isMappable()) {
+                loop.execute(copyListener);
+            }
             return runReaders(() -> copyBlocks(file, manifest, nextIndex)).thenApply(unused -> sealCopy());
         }
         return runReaders(() -> verifyMapping(leased.getMapping(), manifest, nextIndex))

@@ -119,14 +119,14 @@ public final class TransferEngine {
         Demand demand = demands.get(digest);
         if (demand != null && demand.images.containsKey(image)) {
             demand.images.remove(image).close();
-            demand.loaded = true;
-            updateResidentFiles();
+            demand.releasePageCache();
         }
     }
 
     private void updateResidentFiles() {
         List<CacheEntry> entries = cache.listServableEntries().stream()
-                .filter(entry -> !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).loaded)
+                .filter(entry ->
+                        !demands.containsKey(entry.getDigest()) || !demands.get(entry.getDigest()).pageCacheReleased)
                 .toList();
         residentFiles.updateEntries(entries, demands.values().stream().anyMatch(demand -> !demand.images.isEmpty()));
     }
@@ -213,8 +213,8 @@ public final class TransferEngine {
         private final IdentityHashMap<CompletableFuture<VerifiedImage>, ImageLoad> images = new IdentityHashMap<>();
         private FetchPriority priority = FetchPriority.STANDARD;
         private @Nullable Fetch fetch;
-        /** A replica has loaded the artifact, so no load is likely to need its file soon. */
-        private boolean loaded;
+
+        private boolean pageCacheReleased;
 
         Demand(ApprovedArtifact artifact) {
             this.artifact = artifact;
@@ -237,13 +237,19 @@ public final class TransferEngine {
 
         void addImage(Runnable threadInitializer, CompletableFuture<VerifiedImage> image) {
             try {
-                ImageLoad load = new ImageLoad(loop, threadInitializer, artifact, image);
+                ImageLoad load = new ImageLoad(loop, threadInitializer, this::releasePageCache, artifact, image);
                 images.put(image, load);
                 continueLoad(load);
             } catch (IOException e) {
                 image.completeExceptionally(new OperationFailedException(
                         "cannot copy " + artifact.getDigest() + " to memory: " + e.getMessage(), e));
             }
+        }
+
+        /** Unmaps the resident file, because its load has ended, or makes a copy that should get those pages. */
+        void releasePageCache() {
+            pageCacheReleased = true;
+            updateResidentFiles();
         }
 
         /** Reads the cached file. A fetch calls this again when it ends. */

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker.process;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.runtime.ThreadIds;
@@ -81,9 +82,9 @@ public final class CpuIsolation {
         registerLoaderThread(CpuRank.LOADER);
     }
 
-    /** Makes the calling thread a loader of a critical model, which outranks other loads and the shared slots. */
-    public void registerCriticalLoaderThread() {
-        registerLoaderThread(CpuRank.NORMAL);
+    /** Makes the calling thread the loader of one replica. A critical one outranks other loads and the shared slots. */
+    public void registerVerifierThread(Priority priority) {
+        registerLoaderThread(priority == Priority.CRITICAL ? CpuRank.NORMAL : CpuRank.LOADER);
     }
 
     private void registerLoaderThread(CpuRank rank) {
