@@ -21,14 +21,50 @@ class QuotaAccuracyTest {
         assertThat(result.getRefusalP99Nanos()).isLessThan(World.MILLISECOND);
     }
 
-    @Test
-    void distantGatewayKeepsNoShareForABurstThatHasEnded() {
-        QuotaExperiment experiment = QuotaExperiment.STANDARD_SET.stream()
-                .filter(candidate -> candidate.burstSize() == 200)
+    private static QuotaExperiment findExperiment(String name) {
+        return QuotaExperiment.STANDARD_SET.stream()
+                .filter(candidate -> candidate.name().equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
 
-        assertThat(experiment.runExperiment(1, 30 * World.MILLISECOND).getExcessRefusalPoints())
+    @Test
+    void distantGatewayKeepsNoShareForABurstThatHasEnded() {
+        assertThat(findExperiment("bursts of 200")
+                        .runExperiment(1, 30 * World.MILLISECOND)
+                        .getExcessRefusalPoints())
                 .isLessThan(3.5);
+    }
+
+    @Test
+    void gatewayTooDistantToWaitForTokensPrefetchesThem() {
+        assertThat(findExperiment("40 gateways, 90%, burst 400")
+                        .runExperiment(1, 100 * World.MILLISECOND)
+                        .getExcessRefusalPoints())
+                .isLessThan(4);
+    }
+
+    @Test
+    void deficitThatRefillsSlowlyIsNotTakenForNoise() {
+        assertThat(findExperiment("rate 0.5")
+                        .runExperiment(1, 5 * World.MILLISECOND)
+                        .getExcessRefusalPoints())
+                .isLessThan(0.6);
+    }
+
+    @Test
+    void smallChangesOfDemandCostNoMessages() {
+        QuotaExperiment experiment = findExperiment("twice the quota, skewed");
+
+        assertThat(experiment.runExperiment(1, 5 * World.MILLISECOND).getMessageCount())
+                .isLessThan(50L * experiment.durationSeconds());
+    }
+
+    @Test
+    void manyLendersSpaceTheirTokenRequests() {
+        QuotaExperiment experiment = findExperiment("40 gateways, 109%");
+
+        assertThat(experiment.runExperiment(1, 300_000).getMessageCount())
+                .isLessThan(2200L * experiment.durationSeconds());
     }
 }

@@ -177,7 +177,7 @@ class QuotaLoanTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
-    void rivalAggregatorsMergeAfterAPartition(int isolatedIndex) {
+    void competingAggregatorsMergeAfterAPartition(int isolatedIndex) {
         startPool(4, 300_000, 1, 2000);
         startTraffic(MODEL, 20_000, () -> world.selectRandom(world.gateways));
         GatewayNode isolated = world.gateways.get(isolatedIndex);

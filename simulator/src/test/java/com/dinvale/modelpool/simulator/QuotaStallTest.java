@@ -24,7 +24,7 @@ class QuotaStallTest {
     }
 
     @Test
-    void loansOfRivalAggregatorsEndWhileTheyStayCutOffFromEachOther() {
+    void loansOfCompetingAggregatorsEndWhileTheyStayCutOffFromEachOther() {
         assertThat(LongStream.range(0, 60).filter(QuotaStallTest::keepsLoansOfRivals))
                 .as("seeds with an aggregator")
                 .isEmpty();

@@ -11,9 +11,9 @@ final class PeerSession {
     final String gatewayId;
     final long sessionId;
     final List<QuotaEntry> outbox = new ArrayList<>();
-    long lastHeardNanos;
+    long lastMessageNanos;
 
-    /** The peer's clock in the message that arrived at {@link #lastHeardNanos}. */
+    /** The peer's clock in the message that arrived at {@link #lastMessageNanos}. */
     long peerClockNanos;
 
     long peerSessionId;
@@ -44,6 +44,6 @@ final class PeerSession {
     }
 
     boolean isInContact(long nowNanos) {
-        return !detached && nowNanos - lastHeardNanos < THRESHOLDS.contactNanos();
+        return !detached && nowNanos - lastMessageNanos < THRESHOLDS.contactNanos();
     }
 }

@@ -24,7 +24,7 @@ public final class QuotaManager {
     private final String gatewayId;
     private final Scheduler clock;
     private final LongSupplier leaseExpiryNanos;
-    private final PauseAwareClock runClock;
+    private final PauseAwareClock pauseAwareClock;
     private final ShareTable shares = new ShareTable();
     private final Map<String, ModelQuota> models = new LinkedHashMap<>();
     private final Map<String, PeerSession> sessions = new LinkedHashMap<>();
@@ -60,7 +60,7 @@ public final class QuotaManager {
         this.gatewayId = gatewayId;
         this.clock = clock;
         this.leaseExpiryNanos = leaseExpiryNanos;
-        runClock = new PauseAwareClock(clock::getNanos, THRESHOLDS.tickNanos());
+        pauseAwareClock = new PauseAwareClock(clock::getNanos, THRESHOLDS.tickNanos());
         peers = new PeerGroup(gatewayId, clock, this::expireShares, sender, sessions.values());
         shareStartNanos = clock.getNanos() + THRESHOLDS.getReclaimNanos();
     }
@@ -189,7 +189,7 @@ public final class QuotaManager {
         peers.maxRoundTripNanos = 0;
         for (PeerSession session : sessions.values()) {
             peers.maxRoundTripNanos = Math.max(peers.maxRoundTripNanos, session.roundTripNanos);
-            reachableShare += nowNanos - session.lastHeardNanos < 2 * THRESHOLDS.tickNanos() ? session.share : 0;
+            reachableShare += nowNanos - session.lastMessageNanos < 2 * THRESHOLDS.tickNanos() ? session.share : 0;
         }
         if (reachableShare < 1 - TokenBucket.EPSILON) {
             peers.markDegraded(nowNanos);
@@ -221,7 +221,7 @@ public final class QuotaManager {
             return;
         }
         PeerSession session = sessions.computeIfAbsent(peerId, id -> new PeerSession(id, peers.createId()));
-        session.lastHeardNanos = nowNanos;
+        session.lastMessageNanos = nowNanos;
         session.peerClockNanos = peerClockNanos;
         session.canAggregate = batch.getCanAggregate();
         if (batch.getLoanStartNanos() != 0) {
@@ -248,7 +248,7 @@ public final class QuotaManager {
         if (session != null) {
             batch.setSessionId(session.sessionId)
                     .setLoanStartNanos(session.peerClockNanos)
-                    .setEchoDelayNanos(clock.getNanos() - session.lastHeardNanos)
+                    .setEchoDelayNanos(clock.getNanos() - session.lastMessageNanos)
                     .addAllEntries(session.outbox);
             session.outbox.clear();
         }
@@ -257,7 +257,7 @@ public final class QuotaManager {
 
     /** During a pause, tokens overflow unused. Only a long one leaves a backlog: an overloaded gateway has short ones. */
     private void detectPause(long nowNanos) {
-        long pauseNanos = runClock.getPausedNanos() - pausedNanos;
+        long pauseNanos = pauseAwareClock.getPausedNanos() - pausedNanos;
         if (pauseNanos == 0) {
             return;
         }
@@ -288,7 +288,7 @@ public final class QuotaManager {
     }
 
     private boolean expireSession(PeerSession session, long nowNanos) {
-        if (nowNanos < session.lastHeardNanos + THRESHOLDS.getReclaimNanos()) {
+        if (nowNanos < session.lastMessageNanos + THRESHOLDS.getReclaimNanos()) {
             updatePeerShare(session, nowNanos);
             return false;
         }
@@ -306,7 +306,7 @@ public final class QuotaManager {
         boolean loanValid = nowNanos < session.loanExpiryNanos;
         nextExpiryNanos = Math.min(
                 nextExpiryNanos,
-                loanValid ? session.loanExpiryNanos : session.lastHeardNanos + THRESHOLDS.getReclaimNanos());
+                loanValid ? session.loanExpiryNanos : session.lastMessageNanos + THRESHOLDS.getReclaimNanos());
         double share = active && loanValid ? shares.getShare(session.gatewayId) : 0;
         if (share != session.share) {
             session.share = share;

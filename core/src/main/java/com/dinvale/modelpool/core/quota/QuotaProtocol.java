@@ -67,7 +67,7 @@ final class QuotaProtocol {
         pending.denyWaiters(Long.MAX_VALUE);
     }
 
-    /** Counts a request, and takes a token for it if one is at hand. */
+    /** Counts a request, and takes a token for it if one is available locally. */
     boolean takeToken(long nowNanos) {
         share.localDemand.recordRequests(1, nowNanos);
         if (loan != null && loan.shouldPrefetch(nowNanos)) {

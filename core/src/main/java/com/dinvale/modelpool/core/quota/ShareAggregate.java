@@ -56,7 +56,6 @@ final class ShareAggregate {
         loans = new BorrowedShares(peers, share);
         lastNeededNanos = nowNanos;
         demand.setPolicy(share.getPolicy());
-        demand.recordRequests((int) share.localDemand.getLevel(nowNanos), nowNanos);
     }
 
     /** Whether the bucket has all that the peers can lend, so that an empty bucket means an exhausted quota. */
@@ -72,7 +71,7 @@ final class ShareAggregate {
         }
     }
 
-    /** The bucket then understates what is spare. The wait is limited, because a peer that lends to a rival never answers. */
+    /** The bucket then understates what is spare. The wait is limited, because a peer that lends to a competing aggregator never answers. */
     private boolean isAwaitingLenders(long nowNanos) {
         return nowNanos - roundStartNanos < THRESHOLDS.contactNanos() && !loans.isAnswered(nowNanos);
     }
@@ -81,8 +80,7 @@ final class ShareAggregate {
     void collectShares(boolean exhausted, long nowNanos) {
         lastNeededNanos = nowNanos;
         if (loans.isPressureHigh()) {
-            // A shortage during a fault comes from a backlog or from lost tokens. It does not recur, and a fault may.
-            if (!collecting && !peers.isDegraded(nowNanos)) {
+            if (!collecting) {
                 holdUntilNanos = nowNanos + share.getRefillNanos();
             }
             return;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One dispatch of a call to one replica. It lasts until the worker answers or its link closes.
  *
- * <p>One rule decides on a hedge. Once the result is due, the worker is asked again and again for the attempt's progress.
+ * <p>One rule decides on a hedge. Once the result is due, the worker is asked repeatedly for the attempt's progress.
  * The attempt is overdue when an answer does not come, or when it has lost more time than it has computed. A request that
  * is slow by itself keeps receiving CPU time, so it stays on one slot. journal/hedging.md has the measurements.
  */
@@ -41,7 +41,7 @@ final class Attempt<P> {
     /** The service time that the attempt's reported CPU time stands for. */
     private long computedNanos;
 
-    /** Whether the call no longer counts on this attempt. It may still deliver the result. */
+    /** Whether the call no longer waits for this attempt. It may still deliver the result. */
     private boolean overdue;
 
     private boolean cancelled;
@@ -112,7 +112,6 @@ final class Attempt<P> {
 
     private void onStarted(long waitNanos, long nowNanos) {
         model.gateway.roundTrip.addSample(nowNanos - sentNanos);
-        overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
     }
 
@@ -148,15 +147,15 @@ final class Attempt<P> {
                 ? Math.max(computedNanos, meanNanos)
                 : peers.convertToServiceNanos(progress.getCpuNanos());
         // A slow processor looks like a slow request, so a replica that has just been slow gets no credit for CPU time.
-        long creditNanos = replica.health.isOnTrial() ? 0 : computedNanos;
+        long creditNanos = replica.health.isInProbation() ? 0 : computedNanos;
         // A wait that has ended is no reason for a hedge.
         long elapsedNanos =
                 progress == null || progress.getWaiting() ? probedNanos - expectedStartNanos : progress.getRunNanos();
-        boolean losing = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
-        if (progress != null && progress.getRunNanos() > (losing ? 0 : peers.getLateNanos())) {
-            recordPace(losing ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
+        boolean stalled = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
+        if (progress != null && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
+            recordPace(stalled ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
         }
-        if (losing) {
+        if (stalled) {
             if (progress != null && progress.getWaiting()) {
                 model.recordStarvation(probedNanos);
             }
@@ -191,25 +190,24 @@ final class Attempt<P> {
     }
 
     private void onRefused(Refused refused, long nowNanos) {
-        boolean busy = refused.getCause() == Refused.Cause.BUSY;
+        Refused.Cause cause = refused.getCause();
+        boolean busy = cause == Refused.Cause.BUSY;
         if (busy) {
             model.gateway.roundTrip.addSample(nowNanos - sentNanos);
-            if (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos()) {
-                // The worker's queue is full.
-                replica.backOffUntil(nowNanos
-                        + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
-            }
-        } else if (refused.getCause() == Refused.Cause.NOT_READY || refused.getCause() == Refused.Cause.NOT_APPROVED) {
-            // A new replica table or a relayed policy is on its way.
-            replica.backOffUntil(nowNanos + THRESHOLDS.reportIntervalNanos());
-        } else if (refused.getCause() == Refused.Cause.EXPIRED) {
+        }
+        boolean queueFull =
+                busy && (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos());
+        if (queueFull || cause == Refused.Cause.NOT_READY || cause == Refused.Cause.NOT_APPROVED) {
+            replica.backOffUntil(
+                    nowNanos + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
+        } else if (cause == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         endAttempt(
                 busy ? new SlotReport(true, refused.getBacklog(), refused.getFreeInNanos()) : SlotReport.NONE,
                 nowNanos);
-        call.onAttemptRefused(this, refused.getCause());
+        call.onAttemptRefused(this, cause);
     }
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {

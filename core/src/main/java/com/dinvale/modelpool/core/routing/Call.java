@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Durations;
@@ -21,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request, from its quota check to its terminal reply. Every public method is harmless after that reply.
+ * One request, from its quota check to its terminal reply. Every public method has no effect after that reply.
  *
  * <p>The states are: awaiting a token, admitted, finished. Only an admitted call is dispatched, and one that has
  * been dispatched never ends in an overload. Every path to finished goes through {@link #finishCall}.
@@ -197,10 +196,10 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (state == State.FINISHED || hasPendingAttempt()) {
             return;
         }
-        boolean hopeless = cause == Refused.Cause.EXPIRED
+        boolean tooLate = cause == Refused.Cause.EXPIRED
                 && getRemainingNanos(scheduler.getNanos()) <= model.serviceTime.getMeanNanos();
         // An overdue attempt was replaced already, unless the budget forbade it.
-        if (!hopeless && (attempt.isPending() || attempts.isEmpty())) {
+        if (!tooLate && (attempt.isPending() || attempts.isEmpty())) {
             dispatchCall();
         }
     }
@@ -251,7 +250,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (cause == BlockedModel.Cause.LOADS_FAIL) {
             failWithFallback(Reason.MODEL_FAILED, detail);
         } else if (attemptCount == 0 && scheduler.getNanos() - submittedNanos < 2 * THRESHOLDS.reportIntervalNanos()) {
-            failCall(route.refusals.createOverload(Reason.MODEL_LOADING, detail, SECOND));
+            failCall(route.refusals.createOverload(Reason.MODEL_LOADING, detail, THRESHOLDS.recheckNanos()));
         } else {
             failWithFallback(Reason.DEADLINE, detail);
         }
@@ -261,12 +260,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         failCall(route.refusals.createFallback(reason, detail));
     }
 
-    /** Whether an attempt has been hedged: another one is under way, or the call waits to send one. */
-    boolean hasOtherAttempt() {
-        return attempts.size() > 1 || route.isWaiting(this);
-    }
-
-    /** Whether the call counts on an attempt, or waits to send one. */
+    /** Whether an attempt is pending, or the call is queued to send one. */
     private boolean hasPendingAttempt() {
         return route.isWaiting(this)
                 || (!attempts.isEmpty() && attempts.stream().anyMatch(Attempt::isPending));

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.Failure;
 
-/** The router's side of one {@link InferenceCall}. Every method is harmless after the terminal reply. */
+/** The router's side of one {@link InferenceCall}. No method has an effect after the terminal reply. */
 public interface CallHandle<P> {
     /** Takes ownership of {@code inputs} and dispatches them. Allowed once, after {@link InferenceCall#onAdmitted}. */
     void submitInputs(P inputs);
@@ -10,6 +10,6 @@ public interface CallHandle<P> {
     /** Ends the call through {@link InferenceCall#onFailure}, because its tensors are invalid. */
     void rejectInputs(Failure failure);
 
-    /** The caller has gone; the call gets no further callback. */
+    /** The caller has disconnected; the call gets no further callback. */
     void cancel();
 }

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.CoalescingTimer;
@@ -67,7 +66,7 @@ final class ModelRoute<P> {
         Scheduler scheduler = shared.context.scheduler;
         host = shared.host;
         demand = shared.demand;
-        earlyReportNanos = scheduler.getNanos() - SECOND;
+        earlyReportNanos = scheduler.getNanos() - THRESHOLDS.recheckNanos();
         pollTimer = new CoalescingTimer(scheduler, this::dispatchWaitingCalls);
         hedging = shared.hedging;
         model = new ModelContext(shared.context, policy, waitingCalls::size);
@@ -145,12 +144,12 @@ final class ModelRoute<P> {
         }
     }
 
-    /** The leader hears at once of a model that needs a load, but not again and again. */
+    /** A model that needs a load is reported to the leader at once, at most once per {@code recheckNanos}. */
     void recordOffer() {
         statistics.recordOffer();
         if (!replicas.hasReplica("")
                 && !loads.isLoading()
-                && model.gateway.scheduler.getNanos() - earlyReportNanos >= SECOND) {
+                && model.gateway.scheduler.getNanos() - earlyReportNanos >= THRESHOLDS.recheckNanos()) {
             earlyReportNanos = model.gateway.scheduler.getNanos();
             demand.scheduleEarlyReport();
         }
@@ -171,7 +170,7 @@ final class ModelRoute<P> {
 
     /**
      * Whether {@code call}, which has run since {@code startNanos} and for far longer than usual, may go on. Such calls
-     * may hold half of a critical model's slots, divided among the gateways, and more only if no other request suffers.
+     * may hold half of a critical model's slots, divided among the gateways, and more only if no other request is delayed.
      */
     boolean admitOverrun(Call<P> call, long startNanos) {
         overrunningCalls.add(call);

@@ -29,7 +29,7 @@ final class PolicyRelay {
         if (current != null && current.getPolicyRevision() < context.getPolicy().getRevision()) {
             table = current;
             if (timer == null) {
-                // Many gateways take turns, so that the first one's excerpt spares the others theirs.
+                // With jitter, the first gateway's excerpt makes those of the others unnecessary.
                 long spreadNanos = (long) ((double) RESEND_INTERVAL_NANOS
                         * context.getSurplusGatewayShare()
                         * context.random.nextDouble());

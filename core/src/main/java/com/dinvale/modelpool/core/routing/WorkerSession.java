@@ -26,13 +26,13 @@ final class WorkerSession<P> {
     private final Runnable onDead;
     private final Map<Long, Attempt<P>> attempts = new LinkedHashMap<>();
     private long nextId = 1;
-    private long heardNanos;
+    private long lastMessageNanos;
 
     /** The worker's clock minus this gateway's. Each message gives a lower bound, so deadlines err toward early. */
     private long clockOffsetNanos;
 
     private Scheduler.Timer livenessTimer;
-    private boolean heard;
+    private boolean hasMessage;
     private boolean awaitingLiveness;
     private boolean closed;
 
@@ -42,17 +42,17 @@ final class WorkerSession<P> {
         this.channel = channel;
         this.workerCount = workerCount;
         this.onDead = onDead;
-        heardNanos = context.scheduler.getNanos();
+        lastMessageNanos = context.scheduler.getNanos();
         livenessTimer = scheduleIdleCheck();
     }
 
     void onMessage(WorkerMessage message, P payload) {
         long nowNanos = context.scheduler.getNanos();
         long offsetNanos = message.getClockNanos() - nowNanos;
-        long decayedNanos = clockOffsetNanos - (nowNanos - heardNanos) / DRIFT_DIVISOR;
-        clockOffsetNanos = !heard || offsetNanos - decayedNanos > 0 ? offsetNanos : decayedNanos;
-        heardNanos = nowNanos;
-        heard = true;
+        long decayedNanos = clockOffsetNanos - (nowNanos - lastMessageNanos) / DRIFT_DIVISOR;
+        clockOffsetNanos = !hasMessage || offsetNanos - decayedNanos > 0 ? offsetNanos : decayedNanos;
+        lastMessageNanos = nowNanos;
+        hasMessage = true;
         Attempt<P> attempt = switch (message.getBodyCase()) {
             case STARTED -> attempts.get(message.getStarted().getAttemptId());
             case PROBE_REPLY -> attempts.get(message.getProbeReply().getProbeId());
@@ -111,12 +111,12 @@ final class WorkerSession<P> {
     }
 
     boolean isSilentSince(long sinceNanos) {
-        return heardNanos - sinceNanos <= 0;
+        return lastMessageNanos - sinceNanos <= 0;
     }
 
     /** The jitter spreads the probes of links that became idle together. */
     private Scheduler.Timer scheduleIdleCheck() {
-        long sinceNanos = heardNanos;
+        long sinceNanos = lastMessageNanos;
         long intervalNanos = Math.max(
                 2 * THRESHOLDS.silenceTimeoutNanos(), workerCount.getAsInt() * THRESHOLDS.idleProbeNanosPerWorker());
         long dueNanos = sinceNanos + intervalNanos / 2 + context.random.nextLong(intervalNanos);

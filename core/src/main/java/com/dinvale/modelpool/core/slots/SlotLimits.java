@@ -21,6 +21,12 @@ record SlotLimits(
         long maxQueueNanos,
         int maxQueuePerSlot,
         long maxQueueBytes) {
-    static final SlotLimits DEFAULT =
-            new SlotLimits(50_000_000, 1_000_000_000, 200_000_000, 2, 250_000_000, 32, 16 << 20);
+    static final SlotLimits DEFAULT = new SlotLimits(
+            /* quantumNanos= */ 50_000_000,
+            /* creditWindowNanos= */ 1_000_000_000,
+            /* usageWindowNanos= */ 200_000_000,
+            /* minQueuePerSlot= */ 2,
+            /* maxQueueNanos= */ 250_000_000,
+            /* maxQueuePerSlot= */ 32,
+            /* maxQueueBytes= */ 16 << 20);
 }

@@ -266,15 +266,15 @@ public final class SlotScheduler<P> {
             replica.usage.charge(elapsedNanos, table.countSharedSlotsOf(replica), replica.isWaitingForSharedSlot());
         }
         for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
-            forgetExpiredSlotTime(replicas.get(index));
+            discardExpiredSlotTime(replicas.get(index));
         }
     }
 
-    private void forgetExpiredSlotTime(SlotReplica<P> replica) {
+    private void discardExpiredSlotTime(SlotReplica<P> replica) {
         long expiredNanos = replica.usage.getExpiredNanos();
         for (int index = 0; expiredNanos > 0 && index < replicas.size(); index++) {
             if (replicas.get(index).priority == replica.priority) {
-                replicas.get(index).usage.forgetSlotTime(expiredNanos);
+                replicas.get(index).usage.discardSlotTime(expiredNanos);
             }
         }
     }

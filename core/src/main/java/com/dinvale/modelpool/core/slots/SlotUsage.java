@@ -40,9 +40,8 @@ final class SlotUsage {
     /** Accounts for {@code elapsedNanos} in which the replica held {@code slotCount} shared slots. */
     void charge(long elapsedNanos, int slotCount, boolean waiting) {
         double surplusNanos = (share - slotCount) * elapsedNanos;
-        // Slot time that nobody else claimed is forgiven. Otherwise a replica would lose its guarantee for as long as
-        // it
-        // had used idle slots. A replica that outranked others owes what it took until the next decision.
+        // The debt is limited, or a replica would lose its guarantee for as long as it had used idle slots.
+        // A replica within its reserve is charged for all of its slots until the next quantum.
         double maxDebtNanos = limits.quantumNanos() * Math.max(2 * share, creditNanos >= 0 ? slotCount : 0);
         creditNanos = Math.clamp(
                 creditNanos + surplusNanos, Math.min(creditNanos, -maxDebtNanos), share * limits.creditWindowNanos());
@@ -55,12 +54,12 @@ final class SlotUsage {
         recentNanos += elapsedNanos * slotCount;
     }
 
-    /** Returns the slot time that is too old to count; it must be forgotten for all replicas of the priority. */
+    /** Returns the slot time that is too old to count; it must be discarded for all replicas of the priority. */
     long getExpiredNanos() {
         return recentNanos - limits.usageWindowNanos();
     }
 
-    void forgetSlotTime(long nanos) {
+    void discardSlotTime(long nanos) {
         recentNanos = Math.max(0, recentNanos - nanos);
     }
 

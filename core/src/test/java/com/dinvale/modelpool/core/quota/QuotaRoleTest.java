@@ -194,4 +194,12 @@ class QuotaRoleTest {
         assertThatThrownBy(() -> LENDER.transitionTo(AGGREGATOR)).isInstanceOf(IllegalStateException.class);
         assertThatThrownBy(() -> CLOSING.transitionTo(AGGREGATOR)).isInstanceOf(IllegalStateException.class);
     }
+
+    @Test
+    void onePauseDoesNotMakeAPeerLookDistant() {
+        PeerSession peer = new PeerSession("peer", 1);
+        peer.recordRoundTrip(600_000_000);
+
+        assertThat(peer.roundTripNanos).isLessThan(3_000_000);
+    }
 }

@@ -54,6 +54,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     WorkerReport report = WorkerReport.getDefaultInstance();
     boolean leaderConnected = true;
     long exitNanos = MILLI;
+    int payloadBytes = 1;
     long lastAttemptId;
     Runnable onStart = () -> {};
     private final int slotCount;
@@ -207,7 +208,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
 
     @Override
     public int getByteCount(Long payload) {
-        return 1;
+        return payloadBytes;
     }
 
     @Override

@@ -8,6 +8,8 @@ import com.dinvale.modelpool.api.proto.WorkerMessage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerSlotsTest {
     private static final long TIMEOUT_NANOS = 1000 * MILLI;
@@ -95,6 +97,57 @@ class WorkerSlotsTest {
 
         assertThat(worker.core.getSlots().getQueueLength()).isEqualTo(25);
         assertThat(worker.getOutcome(attemptIds[26])).isEqualTo("BUSY");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 32", "4194304, 4"})
+    void queueOfShortRequestsIsBoundedInLengthAndBytes(int payloadBytes, int expectedLength) {
+        FakeWorker worker = new FakeWorker(1, 3, 3);
+        worker.loadModel("standard", 0, 0);
+        worker.processes.getLast().serviceNanos = MILLI;
+        worker.sendDispatch("standard");
+        worker.clock.advanceBy(2 * MILLI);
+        worker.payloadBytes = payloadBytes;
+        LongStream.range(0, 100).forEach(_ -> worker.sendDispatch("standard"));
+
+        assertThat(worker.core.getSlots().getQueueLength()).isEqualTo(expectedLength);
+    }
+
+    @Test
+    void onePauseDoesNotMakeAModelLookSlow() {
+        FakeWorker worker = new FakeWorker(1, 3, 3);
+        worker.loadModel("standard", 0, 0);
+        for (int count = 0; count < 9; count++) {
+            worker.processes.getLast().serviceNanos = (count < 8 ? 10 : 5000) * MILLI;
+            worker.sendDispatch("standard");
+            worker.clock.advanceBy(6000 * MILLI);
+        }
+
+        assertThat(worker.core.listReplicas().getFirst().getServiceNanos()).isLessThan(15 * MILLI);
+    }
+
+    @Test
+    void modelThatHadTheWorkerToItselfIsNotStarvedByASecond() {
+        FakeWorker worker = new FakeWorker(1, 3, 3);
+        worker.loadModel("standard", 0, 0);
+        worker.loadModel("second", 0, 0);
+        saturateWorker(worker, "standard");
+        worker.starts.clear();
+        saturateWorker(worker, "second");
+
+        assertThat(countStarts(worker, "standard")).isBetween(480L, 500L);
+    }
+
+    @Test
+    void equalModelsPreemptEachOtherAtMostOncePerQuantum() {
+        FakeWorker worker = new FakeWorker(1, 3, 3);
+        for (String model : List.of("standard", "second")) {
+            worker.loadModel(model, 0, 0);
+            worker.processes.getLast().serviceNanos = 500 * MILLI;
+        }
+        saturateWorker(worker, "standard", "second");
+
+        assertThat(worker.core.getSlots().getPreemptionCount()).isBetween(1L, 200L);
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -114,10 +115,10 @@ class AdmissionTest {
         pool.clock.advanceBy(10 * MILLISECOND);
 
         Request waiting = pool.sendRequest(0, "model");
-        Request hurried = pool.sendRequest(0, "model", "", 100 * MILLISECOND);
+        Request urgent = pool.sendRequest(0, "model", "", 100 * MILLISECOND);
         pool.clock.advanceBy(MILLISECOND);
 
-        assertThat(hurried.getStatus()).isEqualTo("MODEL_LOADING");
+        assertThat(urgent.getStatus()).isEqualTo("MODEL_LOADING");
         ModelDemand demand = gateway.reports.getFirst().getModels(0);
         assertThat(List.of(demand.getOfferedCount(), demand.getWaitingCount(), demand.getLoadingRefusalCount()))
                 .containsExactly(2, 1, 1);
@@ -129,7 +130,7 @@ class AdmissionTest {
     }
 
     @Test
-    void requestThatWaitsInVainEndsInAFallback() {
+    void requestWhoseLoadNeverStartsEndsInAFallback() {
         pool.addModel("model", Priority.STANDARD, 6000);
 
         Request request = pool.sendRequest(0, "model");
@@ -361,5 +362,35 @@ class AdmissionTest {
                         .filter(request -> !request.hasResult() && request.lastStartNanos > SECOND)
                         .count())
                 .isZero();
+    }
+
+    @Test
+    void modelThatHasNeverLoadedIsExpectedToLoadAsFastAsTheOthers() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        pool.addModel("unloaded", Priority.STANDARD, 1500);
+        assertThat(pool.sendRequest(0, "unloaded").getStatus()).isEqualTo("NONE");
+
+        // This replica reports a load of 2 s.
+        addReplicas(1, 20);
+        assertThat(pool.sendRequest(0, "unloaded").getStatus()).isEqualTo("MODEL_LOADING");
+    }
+
+    @Test
+    void shortTimeoutsAreAdmittedSoonAfterAStallHasInflatedTheServiceTime() {
+        pool.addModel("model", Priority.STANDARD, 2000);
+        long[] serviceNanos = {500 * MILLISECOND};
+        pool.addWorker(64).addReplica("model", 0, 0, () -> serviceNanos[0]);
+        pool.clock.advanceBy(MILLISECOND);
+        IntStream.range(0, 64).forEach(_ -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(MILLISECOND);
+        serviceNanos[0] = 10 * MILLISECOND;
+        pool.clock.advanceBy(2 * SECOND);
+
+        List<Request> requests = new ArrayList<>();
+        for (int count = 0; count < 10; count++) {
+            requests.add(pool.sendRequest(0, "model", "", 100 * MILLISECOND));
+            pool.clock.advanceBy(100 * MILLISECOND);
+        }
+        assertThat(requests).allMatch(Request::hasResult);
     }
 }

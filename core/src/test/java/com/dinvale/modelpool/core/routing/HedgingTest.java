@@ -209,4 +209,49 @@ class HedgingTest {
 
         assertThat(request.trace.attemptCount()).isEqualTo(1);
     }
+
+    @Test
+    void retryBudgetOfALargePoolGrowsBeyondItsMinimum() {
+        pool.addModel("model", Priority.BULK, 2000);
+        VirtualPool.Worker failing = pool.addWorker(200);
+        failing.addReplica("model", 0, 0, () -> 100 * MILLISECOND);
+        pool.clock.advanceBy(MILLISECOND);
+        List<Request> requests = IntStream.range(0, 100)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        pool.addWorker(200).addReplica("model", 0, 0, () -> 100 * MILLISECOND);
+        pool.clock.advanceBy(10 * MILLISECOND);
+        failing.kill();
+        pool.clock.advanceBy(2 * SECOND);
+
+        // The initial balance, and half a retry for each request.
+        assertThat(requests).filteredOn(Request::hasResult).hasSize(THRESHOLDS.minRetryBurst() + 50);
+    }
+
+    @Test
+    void everyRequestOfALightModelMayBeRetriedOnItsOnlyReplica() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        ModelProcess process = pool.addWorker(1).addReplica("model", 0, 0, () -> 10 * MILLISECOND);
+        pool.clock.advanceBy(MILLISECOND);
+        for (int count = 0; count < 200; count++) {
+            process.status = Completed.Status.MODEL_FAILED;
+            Request request = pool.sendRequest(0, "model");
+            pool.clock.advanceBy(MILLISECOND / 5);
+            process.status = Completed.Status.OK;
+            pool.clock.advanceBy(200 * MILLISECOND);
+
+            assertThat(List.of(request.getStatus(), request.executionCount)).containsExactly("OK", 2);
+        }
+    }
+
+    @Test
+    void requestIsSentToFewWorkersWhenAllAreSilent() {
+        startReceipts().rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.workers.forEach(worker -> worker.setPaused(true));
+        Request request = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.trace.attemptCount()).isEqualTo(6);
+    }
 }

@@ -64,6 +64,23 @@ class SubsetTest {
     }
 
     @Test
+    void everyGatewayReachesTheOneReplicaWithAReserve() {
+        pool.addModel("busy", Priority.STANDARD, 2000);
+        pool.addModel("bulk", Priority.BULK, 1000);
+        for (int index = 0; index < 100; index++) {
+            VirtualPool.Worker worker = pool.addWorker(1);
+            worker.addReplica("busy", 0, 0, () -> 100 * MILLISECOND);
+            worker.addReplica("bulk", 0, index == 0 ? 0.9 : 0, () -> 5 * MILLISECOND);
+        }
+        int[] gatewayIndexes = IntStream.range(0, GATEWAY_COUNT).toArray();
+        new VirtualTraffic(pool, "busy", 2000, 1, gatewayIndexes);
+        VirtualTraffic bulk = new VirtualTraffic(pool, "bulk", 100, 1, gatewayIndexes);
+        pool.clock.advanceBy(10 * SECOND);
+
+        assertThat(bulk.getSuccessRatio(1, 9)).isGreaterThan(0.99);
+    }
+
+    @Test
     void fewGatewaysRelayAPolicyToTheSameWorker() {
         VirtualPool.Worker worker = pool.addWorker(1);
         worker.stalePolicy = pool.policy;

@@ -1,7 +1,6 @@
 package com.dinvale.modelpool.core.routing.admission;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Durations;
@@ -45,7 +44,7 @@ public final class CapacityAdmission {
         this.loads = loads;
         this.occupancy = occupancy;
         this.refusals = refusals;
-        measuredNanos = model.gateway.scheduler.getNanos() - SECOND;
+        measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         congestedNanos = measuredNanos;
     }
 
@@ -96,13 +95,13 @@ public final class CapacityAdmission {
         measuredNanos = nowNanos;
     }
 
-    /** Lets one request per second through an execution time that forbids all of them, so that it is measured again. */
+    /** Lets one request per {@code recheckNanos} through an execution time that forbids all of them, so that it is measured again. */
     public boolean claimMeasurement(long nowNanos) {
-        if (nowNanos - measuredNanos < SECOND || model.getInFlightCount() > 0) {
+        if (nowNanos - measuredNanos < THRESHOLDS.recheckNanos() || model.getInFlightCount() > 0) {
             return false;
         }
         measuredNanos = nowNanos;
-        // At one sample per second, a moving average that a stall has inflated would refuse requests for a minute.
+        // At so few samples, a moving average that a stall has inflated would refuse requests for a minute.
         model.serviceTime.restartMean();
         model.preemptedTime.restartMean();
         return true;
@@ -127,17 +126,18 @@ public final class CapacityAdmission {
         return Math.min(waitNanos, Math.max(loadNanos, drainNanos * gatewayCount));
     }
 
-    /** Whether loads that fit the model's deadline are adding at least a quarter to its replicas, or have just done so. */
+    /** Whether loads that fit the model's deadline are adding substantially to its replicas, or have just done so. */
     private boolean expectsCapacity(long nowNanos) {
         return !model.isCritical()
                 && loads.isAddingCapacity(
-                        replicas.getRoutableCount() / 4, model.getPolicy().getDeadlineNanos(), nowNanos);
+                        replicas.getRoutableCount() / THRESHOLDS.scaleOutDivisor(),
+                        model.getPolicy().getDeadlineNanos(),
+                        nowNanos);
     }
 
     private void updateOverload(boolean shallow, long nowNanos) {
-        long intervalNanos = Math.max(
-                Math.max(THRESHOLDS.minOverloadNanos(), model.getPolicy().getDeadlineNanos() / 4),
-                4 * model.getExecutionNanos());
+        long intervalNanos = Math.max(THRESHOLDS.minOverloadNanos(), (long)
+                ((double) model.getPolicy().getDeadlineNanos() * (1 - THRESHOLDS.maxWaitShare())));
         if (overloaded && nowNanos - lastRefusalNanos > intervalNanos) {
             overloaded = false;
             backedUp = false;
@@ -150,7 +150,7 @@ public final class CapacityAdmission {
         } else if (!backedUp) {
             startInterval(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
-            if (model.getWaitingCount() < initialWaitingCount - initialWaitingCount / 8) {
+            if (model.getWaitingCount() < initialWaitingCount) {
                 startInterval(nowNanos);
             } else {
                 overloaded = true;
@@ -183,7 +183,7 @@ public final class CapacityAdmission {
         long loadNanos = loads.estimateRemainingNanos(nowNanos);
         String block = loads.describeBlock(nowNanos);
         if (block != null) {
-            return refuseUntilLoaded(block, Math.max(SECOND, loadNanos));
+            return refuseUntilLoaded(block, Math.max(THRESHOLDS.recheckNanos(), loadNanos));
         }
         if (model.isCritical()) {
             return refuseUntilLoaded("a critical request never waits for a load", loadNanos);

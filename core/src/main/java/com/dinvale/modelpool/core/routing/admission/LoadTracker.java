@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.core.routing.admission;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
@@ -8,12 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the workers' replica tables and the leader say about the loads of one model, or of all. */
 public final class LoadTracker {
-    private static final long UNKNOWN_LOAD_NANOS = SECOND;
-    private static final long BLOCK_EXPIRY_NANOS = 3 * SECOND;
-
-    /** The mean response time reflects new replicas by then. */
-    private static final long SETTLE_NANOS = SECOND / 2;
-
     private final Scheduler scheduler;
     private final @Nullable LoadTracker pool;
     private long addingUntilNanos;
@@ -24,7 +18,7 @@ public final class LoadTracker {
     private long loadingSinceNanos;
     private long shortestLoadNanos;
 
-    /** {@code pool} tracks all models, and stands in for one that has never loaded; null for that tracker itself. */
+    /** {@code pool} tracks all models, and gives the estimate for one that has never loaded; null for that tracker itself. */
     public LoadTracker(Scheduler scheduler, @Nullable LoadTracker pool) {
         this.scheduler = scheduler;
         this.pool = pool;
@@ -48,7 +42,7 @@ public final class LoadTracker {
 
     /** {@code cause} is null if the leader no longer lists the model. */
     public void setBlockCause(BlockedModel.@Nullable Cause cause) {
-        blockEndNanos = scheduler.getNanos() + BLOCK_EXPIRY_NANOS;
+        blockEndNanos = scheduler.getNanos() + THRESHOLDS.blockExpiryNanos();
         blockCause = switch (cause) {
             case null -> null;
             case NO_CAPACITY -> "no worker has room for one";
@@ -59,9 +53,9 @@ public final class LoadTracker {
         };
     }
 
-    /** A request has waited for its whole deadline, as when no leader runs, so later ones are refused until a load begins, or for a while. */
+    /** A request has waited for its whole deadline, as when no leader runs. Later ones are refused for twice {@code waitedNanos}, unless a load begins. */
     public void onWaitExpired(long waitedNanos) {
-        stalledUntilNanos = scheduler.getNanos() + Math.max(SECOND, 2 * waitedNanos);
+        stalledUntilNanos = scheduler.getNanos() + Math.max(THRESHOLDS.recheckNanos(), 2 * waitedNanos);
     }
 
     /** Returns why no replica will be ready soon, or null if one may. */
@@ -87,7 +81,7 @@ public final class LoadTracker {
         return loadingCount;
     }
 
-    /** Returns an optimistic time until a replica is ready: a request is refused only if waiting is hopeless. */
+    /** Returns an optimistic time until a replica is ready: a request is refused only if waiting cannot succeed. */
     long estimateRemainingNanos(long nowNanos) {
         // A load that is already late is expected to take as long again as it is late.
         return Math.abs(estimateLoadNanos() - (isLoading() ? nowNanos - loadingSinceNanos : 0));
@@ -96,7 +90,7 @@ public final class LoadTracker {
     /** Whether over {@code minCount} loads that take less than {@code limitNanos} are running, or were just now. */
     boolean isAddingCapacity(int minCount, long limitNanos, long nowNanos) {
         if (loadingCount > minCount && Math.max(estimateLoadNanos(), estimateRemainingNanos(nowNanos)) < limitNanos) {
-            addingUntilNanos = nowNanos + SETTLE_NANOS;
+            addingUntilNanos = nowNanos + THRESHOLDS.settleNanos();
         }
         return addingUntilNanos - nowNanos > 0;
     }
@@ -105,6 +99,8 @@ public final class LoadTracker {
         if (shortestLoadNanos > 0) {
             return shortestLoadNanos;
         }
-        return pool == null ? UNKNOWN_LOAD_NANOS : Math.min(pool.estimateLoadNanos(), 3 * UNKNOWN_LOAD_NANOS);
+        return pool == null
+                ? THRESHOLDS.recheckNanos()
+                : Math.min(pool.estimateLoadNanos(), THRESHOLDS.maxGuessedLoadNanos());
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.routing.admission;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
@@ -11,8 +12,6 @@ import java.util.random.RandomGenerator;
 
 /** Builds the overload and fallback replies of one model. */
 public final class Refusals {
-    private static final long FAILOVER_PUSHBACK_NANOS = 100 * MILLISECOND;
-
     private final ModelContext model;
     private final BooleanSupplier impaired;
     private final BooleanSupplier degraded;
@@ -32,7 +31,7 @@ public final class Refusals {
                 reason,
                 reason + ": " + message + "; try another",
                 fallback,
-                drawPushbackMillis(FAILOVER_PUSHBACK_NANOS, random));
+                drawPushbackMillis(THRESHOLDS.failoverPushbackNanos(), random));
     }
 
     /** Keeps its message, because a flood is refused through it. */

@@ -4,13 +4,8 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 
 import com.dinvale.modelpool.core.routing.state.DurationEstimator;
 
-/** What is normal for the replicas of one digest, which are each other's peers. */
+/** The service and CPU times of all replicas of one digest, which are each other's peers. */
 public final class DigestProfile {
-    /** The share of a slow replica's executions that is assumed to be late. */
-    private static final double SLOW_LATE_RATE = 0.75;
-
-    private static final int LATE_RATE_WINDOW = 256;
-
     public final DurationEstimator serviceTime = new DurationEstimator();
     private final DurationEstimator cpuTime = new DurationEstimator();
     private double lateRate;
@@ -47,9 +42,9 @@ public final class DigestProfile {
      * Counts an execution, and returns the logarithm of how much likelier its lateness is on a slow replica than on the
      * peers. Where request sizes vary, many executions are late, so each proves little; one alone never suffices.
      */
-    double weighExecution(boolean late) {
+    double recordLateness(boolean late) {
         double peerRate = Math.clamp(lateRate, 0.01, 0.5);
-        lateRate += ((late ? 1 : 0) - lateRate) / LATE_RATE_WINDOW;
-        return Math.log(late ? SLOW_LATE_RATE / peerRate : (1 - SLOW_LATE_RATE) / (1 - peerRate));
+        lateRate += ((late ? 1 : 0) - lateRate) / THRESHOLDS.lateRateWindow();
+        return Math.log(late ? THRESHOLDS.slowLateRate() / peerRate : (1 - THRESHOLDS.slowLateRate()) / (1 - peerRate));
     }
 }

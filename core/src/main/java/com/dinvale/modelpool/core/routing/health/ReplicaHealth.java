@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Healthy to suspect: a reply is overdue, or attempts fail repeatedly. Suspect to healthy: a probe passes through the
  * model process, or an attempt succeeds. Independently, a cumulative-sum test on its late executions makes the replica
- * slow for a while. It is then on trial until timely executions have cancelled that sum.
+ * slow for a while. It is then in probation until timely executions have cancelled that sum.
  */
 public final class ReplicaHealth {
     private static final double SLOW_EVIDENCE = Math.log(THRESHOLDS.slowOdds());
@@ -26,7 +26,7 @@ public final class ReplicaHealth {
         /** {@link #isSuspect} or {@link #isSlow} has changed. */
         void onHealthChanged();
 
-        /** The leader should hear of {@code cause}. */
+        /** {@code cause} should be reported to the leader. */
         void onFault(String cause);
     }
 
@@ -57,18 +57,18 @@ public final class ReplicaHealth {
     }
 
     /** Whether the replica has been slow, and has not proved otherwise since. */
-    public boolean isOnTrial() {
+    public boolean isInProbation() {
         return avoidanceNanos > 0;
     }
 
     public void recordPace(Pace pace) {
-        slowEvidence = Math.clamp(slowEvidence + peers.weighExecution(pace != Pace.TIMELY), 0, SLOW_EVIDENCE);
+        slowEvidence = Math.clamp(slowEvidence + peers.recordLateness(pace != Pace.TIMELY), 0, SLOW_EVIDENCE);
         if (slowEvidence == 0) {
             avoidanceNanos = 0;
         } else if (slowEvidence == SLOW_EVIDENCE && !slow) {
             long minNanos = pace == Pace.STALLED ? THRESHOLDS.stallAvoidanceNanos() : THRESHOLDS.firstAvoidanceNanos();
             avoidanceNanos = Math.clamp(2 * avoidanceNanos, minNanos, THRESHOLDS.maxAvoidanceNanos());
-            // The jitter spreads the trials of replicas that became slow together.
+            // The jitter spreads the probations of replicas that became slow together.
             model.gateway.scheduler.schedule(
                     avoidanceNanos / 2 + model.gateway.random.nextLong(avoidanceNanos / 2), () -> setSlow(false));
             setSlow(true);

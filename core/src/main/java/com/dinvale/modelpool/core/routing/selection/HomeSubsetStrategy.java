@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * When a slot is known to become free sooner than further tries would take, the attempt queues there instead.
  */
 final class HomeSubsetStrategy implements DispatchStrategy {
-    private static final double LEARNING_RATE = 0.125;
-
     /** A tier plus a refusal rate orders the idle slots. Exclusive slots of other homes have tiers from 0 to 1. */
     private static final double HOME_TIER = -2;
 
@@ -101,13 +99,12 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         if (idle == null || (idle.replica.health.isSuspect() && queued != null)) {
             return queued;
         }
-        if (queued == null || queued.replica().health.isSuspect()) {
-            return createTarget(
-                    idle, 0, roundTripNanos << Math.min(criteria.getRefusalCount(), THRESHOLDS.maxCriticalRefusals()));
-        }
         // Finding an idle slot takes 1 / (1 - refusalRate) tries, of which the last is not wasted.
-        double refusalRate = Math.min(idle.refusalRate, 0.9);
+        double refusalRate = Math.min(idle.refusalRate, 1 - THRESHOLDS.refusalWeight());
         long searchNanos = (long) ((double) roundTripNanos * refusalRate / (1 - refusalRate));
+        if (queued == null || queued.replica().health.isSuspect()) {
+            return createTarget(idle, 0, roundTripNanos + searchNanos);
+        }
         long queueNanos = queued.waitNanos();
         return queueNanos <= searchNanos + idle.replica.getPenaltyNanos() || !searching
                 ? queued
@@ -154,7 +151,9 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         return createTarget(
                 slot,
                 waitNanos,
-                waitNanos + roundTripNanos + (waitNanos > serviceNanos ? serviceNanos : serviceNanos / 16));
+                waitNanos
+                        + roundTripNanos
+                        + (waitNanos > serviceNanos ? serviceNanos : serviceNanos / THRESHOLDS.waitSlackDivisor()));
     }
 
     private Target createTarget(Slot slot, long waitNanos, long maxWaitNanos) {
@@ -181,7 +180,7 @@ final class HomeSubsetStrategy implements DispatchStrategy {
             boolean used = slot.index == target.slotIndex();
             if (used && slot.tier != HOME_TIER && target.queuePosition() == 0) {
                 slot.detach();
-                slot.refusalRate += LEARNING_RATE * ((report.refusedBusy() ? 1 : 0) - slot.refusalRate);
+                slot.refusalRate += THRESHOLDS.refusalWeight() * ((report.refusedBusy() ? 1 : 0) - slot.refusalRate);
             }
             if (used && (!slot.isOwn() || report.refusedBusy())) {
                 insertSlot(slot, freeNanos, nowNanos);

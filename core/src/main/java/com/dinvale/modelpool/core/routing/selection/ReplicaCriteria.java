@@ -62,7 +62,7 @@ public final class ReplicaCriteria {
         return usedWorkerIds;
     }
 
-    void forgetFailure() {
+    void clearFailure() {
         failedReplica = null;
     }
 

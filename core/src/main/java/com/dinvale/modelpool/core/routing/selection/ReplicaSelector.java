@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.core.routing.selection;
 
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One model's ready replicas: which of them are routable, and which one gets the next attempt. */
 public final class ReplicaSelector {
-    /** A rollout judges the active digest by its requests, so it is offered one in this many while there are others. */
-    private static final int ACTIVE_DIGEST_INTERVAL = 16;
-
     private final ModelContext model;
 
     /** Replicas that are ready and not ejected. */
@@ -82,7 +81,7 @@ public final class ReplicaSelector {
         }
     }
 
-    /** Ranks {@code replica} anew. Returns whether it is ejected: it is suspect, and half of the replicas remain. */
+    /** Reinserts {@code replica} at its new rank. Returns whether it is ejected: it is suspect, and half of the replicas remain. */
     public boolean onHealthChanged(Replica replica) {
         boolean wasEjected = ejectedReplicas.remove(replica);
         if (!wasEjected) {
@@ -114,7 +113,7 @@ public final class ReplicaSelector {
     /** Returns the best target that {@code criteria} accepts, or null if there is none now. Reserves nothing. */
     public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
         if (routableCount == 1) {
-            criteria.forgetFailure();
+            criteria.clearFailure();
         }
         if (!criteria.digest.isEmpty()) {
             return routableByDigest.size() == 1
@@ -124,7 +123,7 @@ public final class ReplicaSelector {
         boolean onlyCanary = routableByDigest.size() == 1
                 && routableByDigest.containsKey(model.getPolicy().getCanaryDigest());
         if (routableByDigest.size() > 1 && criteria.getExecutionCount() == 1) {
-            // A request that would wait for longer than one other does not pay for the trial of a digest.
+            // A request that would wait for longer than one other goes to the other digests instead.
             Target target = criteria.canary
                     ? canaryStrategy.selectTarget(criteria, nowNanos)
                     : offerToActiveDigest(criteria, nowNanos);
@@ -138,7 +137,7 @@ public final class ReplicaSelector {
     }
 
     private @Nullable Target offerToActiveDigest(ReplicaCriteria criteria, long nowNanos) {
-        return criteria.getRefusalCount() == 0 && model.gateway.random.nextInt(ACTIVE_DIGEST_INTERVAL) == 0
+        return criteria.getRefusalCount() == 0 && model.gateway.random.nextInt(THRESHOLDS.activeDigestInterval()) == 0
                 ? sampleDigest(model.getPolicy().getActiveDigest(), criteria, nowNanos)
                 : null;
     }

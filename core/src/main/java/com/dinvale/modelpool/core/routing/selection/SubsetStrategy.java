@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.core.routing.selection;
 
-import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.SECOND;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.core.routing.state.ModelContext;
@@ -19,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * follows its demand. Every subset is a random sample of the pool, so busy gateways overlap only by chance.
  */
 final class SubsetStrategy extends BacklogStrategy {
-    /** Slots in the subset for each request that this gateway has in flight or waiting. */
-    private static final int SLOTS_PER_REQUEST = 2;
-
-    /** A subset grows at once, and shrinks one or two of these after the demand. */
-    private static final long DEMAND_WINDOW_NANOS = 2 * SECOND;
-
     private final int gatewayCount;
     private final int gatewayIndex;
     private final Map<Replica, Integer> ranksByReplica = new HashMap<>();
@@ -86,14 +79,15 @@ final class SubsetStrategy extends BacklogStrategy {
 
     @Override
     public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
-        if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
-            previousPeakDemand = nowNanos - windowStartNanos < 2 * DEMAND_WINDOW_NANOS ? peakDemand : 0;
+        if (nowNanos - windowStartNanos >= THRESHOLDS.demandWindowNanos()) {
+            previousPeakDemand = nowNanos - windowStartNanos < 2 * THRESHOLDS.demandWindowNanos() ? peakDemand : 0;
             peakDemand = 0;
             windowStartNanos = nowNanos;
         }
         peakDemand = Math.max(peakDemand, model.getInFlightCount() + model.getWaitingCount());
         int demandWidth = Math.ceilDiv(
-                SLOTS_PER_REQUEST * Math.max(peakDemand, previousPeakDemand) * gatewayCount, Math.max(1, slotCount));
+                THRESHOLDS.subsetSlotsPerRequest() * Math.max(peakDemand, previousPeakDemand) * gatewayCount,
+                Math.max(1, slotCount));
         reservedGroup.adjustWidth(demandWidth);
         unreservedGroup.adjustWidth(demandWidth);
         return super.selectTarget(criteria, nowNanos);
