@@ -39,11 +39,11 @@ final class ClientCall implements InferenceCall<String> {
     private long timeoutNanos = Long.MAX_VALUE;
 
     /** {@code model} is null if the gateway's policy lacks {@code modelName}. */
-    ClientCall(NodeProcess process, ReplyLedger ledger, String modelName, @Nullable ModelPolicy model) {
+    ClientCall(World world, NodeProcess process, ReplyLedger ledger, String modelName, @Nullable ModelPolicy model) {
         this.process = process;
         this.ledger = ledger;
         this.modelName = modelName;
-        world = process.node.world;
+        this.world = world;
         arrivalNanos = process.getNanos();
         request = world.checker.startRequest(process, modelName, model == null ? 0 : model.getDeadlineNanos());
         behaviour = world.drawChance(world.unusualRequestChance)

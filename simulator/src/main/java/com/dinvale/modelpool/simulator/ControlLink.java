@@ -23,11 +23,13 @@ final class ControlLink {
         default void onLeaderLost() {}
     }
 
+    private final World world;
     private final NodeProcess process;
     private final Listener listener;
     private @Nullable Session session;
 
-    ControlLink(NodeProcess process, Listener listener) {
+    ControlLink(World world, NodeProcess process, Listener listener) {
+        this.world = world;
         this.process = process;
         this.listener = listener;
         process.schedule(0, this::onTick);
@@ -45,7 +47,6 @@ final class ControlLink {
     }
 
     private void onTick() {
-        World world = process.node.world;
         if (session == null) {
             int firstIndex = world.random.nextInt(world.controllers.size());
             for (int offset = 0; session == null && offset < world.controllers.size(); offset++) {
@@ -81,8 +82,8 @@ final class ControlLink {
 
         Session(Leader leader) {
             this.leader = leader;
-            upstream = node.world.network.new Stream(process, leader.process);
-            downstream = node.world.network.new Stream(leader.process, process);
+            upstream = node.environment.network.new Stream(process, leader.process);
+            downstream = node.environment.network.new Stream(leader.process, process);
         }
 
         /** The node notices at its next tick. */

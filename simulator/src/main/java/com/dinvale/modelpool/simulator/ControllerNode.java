@@ -5,10 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A controller. Its durable state is in the {@link ReplicatedLog}. */
 final class ControllerNode extends Node {
+    final World world;
     private @Nullable Leader leader;
 
     ControllerNode(World world, String id) {
         super(world, id);
+        this.world = world;
     }
 
     /** Returns the term that this controller believes it leads. */
@@ -22,7 +24,7 @@ final class ControllerNode extends Node {
             leader.close();
         }
         world.traceEvent(() -> id + " leads term " + term);
-        leader = new Leader(Objects.requireNonNull(getProcess()), term);
+        leader = new Leader(world, Objects.requireNonNull(getProcess()), term);
         return leader;
     }
 

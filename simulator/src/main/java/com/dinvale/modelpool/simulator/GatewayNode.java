@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway: the production {@link GatewayCore} over modelled links. */
 final class GatewayNode extends Node {
+    final World world;
     private @Nullable Incarnation incarnation;
 
     GatewayNode(World world, String id) {
         super(world, id);
+        this.world = world;
     }
 
     @Nullable
@@ -69,6 +71,7 @@ final class GatewayNode extends Node {
             current.process.deliverMessage(() -> current.core
                     .getRouter()
                     .startCall(new ClientCall(
+                            world,
                             current.process,
                             current.ledger,
                             model,
@@ -126,7 +129,7 @@ final class GatewayNode extends Node {
 
         Incarnation(NodeProcess process) {
             this.process = process;
-            link = new ControlLink(process, this);
+            link = new ControlLink(world, process, this);
             core = new GatewayCore<>(
                     RoutingOptions.createDefault(id),
                     id,
@@ -135,7 +138,7 @@ final class GatewayNode extends Node {
                     world.random,
                     this);
             coordinator = core.getCoordinator();
-            workers = new WorkerLinks(process, core.getRouter());
+            workers = new WorkerLinks(world, process, core.getRouter());
         }
 
         void requestToken(String model, Consumer<Boolean> onDecision) {

@@ -48,10 +48,10 @@ final class Leader implements PolicyLog, LeaderHost {
     private ReplicatedState state;
     private boolean closed;
 
-    Leader(NodeProcess process, long term) {
+    Leader(World world, NodeProcess process, long term) {
         this.process = process;
         this.term = term;
-        world = process.node.world;
+        this.world = world;
         state = world.log.getState();
         authority = new LeaseAuthority(
                 this, world.bug == PlantedBug.SKIPPED_LEASE_WAIT ? createFastClock() : process, this::sendLeaseReply);

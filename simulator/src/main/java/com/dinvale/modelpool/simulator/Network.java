@@ -6,9 +6,9 @@ import java.util.Queue;
 /** Delays, loses, duplicates and reorders messages, and blocks them between nodes, separately in each direction. */
 final class Network {
     private static final int MAX_NODES = 256;
-    private static final long RETRANSMISSION_NANOS = 200 * World.MILLISECOND;
+    private static final long RETRANSMISSION_NANOS = 200 * Environment.MILLISECOND;
 
-    private final World world;
+    private final Environment environment;
 
     /** For each sender, how many partitions block each receiver. */
     private final byte[][] blockCounts = new byte[MAX_NODES][];
@@ -22,8 +22,8 @@ final class Network {
     /** Whether messages between gateways may overtake one another. */
     boolean reordering;
 
-    Network(World world) {
-        this.world = world;
+    Network(Environment environment) {
+        this.environment = environment;
     }
 
     void changeBlock(Node sender, Node receiver, int change) {
@@ -43,11 +43,11 @@ final class Network {
 
     /** Sends to whichever process runs on {@code receiver} when the message arrives. */
     void sendDatagram(Node sender, Node receiver, Runnable handler) {
-        if (isBlocked(sender, receiver) || world.drawChance(lossChance)) {
+        if (isBlocked(sender, receiver) || environment.drawChance(lossChance)) {
             return;
         }
-        for (int copyCount = world.drawChance(stallChance) ? 2 : 1; copyCount > 0; copyCount--) {
-            world.time.schedule(reordering ? drawDelayNanos() : delayNanos, () -> {
+        for (int copyCount = environment.drawChance(stallChance) ? 2 : 1; copyCount > 0; copyCount--) {
+            environment.time.schedule(reordering ? drawDelayNanos() : delayNanos, () -> {
                 NodeProcess process = receiver.getProcess();
                 if (process != null) {
                     process.deliverMessage(handler);
@@ -57,9 +57,9 @@ final class Network {
     }
 
     private long drawDelayNanos() {
-        return world.drawChance(stallChance)
-                ? world.random.nextLong(3 * World.SECOND)
-                : world.random.nextLong(delayNanos / 2, 3 * delayNanos / 2);
+        return environment.drawChance(stallChance)
+                ? environment.random.nextLong(3 * Environment.SECOND)
+                : environment.random.nextLong(delayNanos / 2, 3 * delayNanos / 2);
     }
 
     /** One direction of a TCP connection: it keeps the order, and retransmits what is lost or blocked. */
@@ -75,17 +75,17 @@ final class Network {
         }
 
         void sendMessage(Runnable handler) {
-            long transitNanos = drawDelayNanos() + (world.drawChance(lossChance) ? RETRANSMISSION_NANOS : 0);
-            lastArrivalNanos = Math.max(lastArrivalNanos, world.getNanos() + transitNanos);
+            long transitNanos = drawDelayNanos() + (environment.drawChance(lossChance) ? RETRANSMISSION_NANOS : 0);
+            lastArrivalNanos = Math.max(lastArrivalNanos, environment.getNanos() + transitNanos);
             handlers.add(handler);
-            world.time.schedule(lastArrivalNanos - world.getNanos(), this::deliverNext);
+            environment.time.schedule(lastArrivalNanos - environment.getNanos(), this::deliverNext);
         }
 
         private void deliverNext() {
             if (!isBlocked(sender.node, receiver.node)) {
                 receiver.deliverMessage(handlers.remove());
             } else if (!sender.isKilled() && !receiver.isKilled()) {
-                world.time.schedule(RETRANSMISSION_NANOS, this::deliverNext);
+                environment.time.schedule(RETRANSMISSION_NANOS, this::deliverNext);
             }
         }
     }

@@ -4,16 +4,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine, on which one process at a time runs. */
 abstract class Node {
-    final World world;
+    final Environment environment;
     final String id;
     final int index;
     private @Nullable NodeProcess process;
 
-    Node(World world, String id) {
-        this.world = world;
+    Node(Environment environment, String id) {
+        this.environment = environment;
         this.id = id;
-        index = world.nodes.size();
-        world.nodes.add(this);
+        index = environment.nodes.size();
+        environment.nodes.add(this);
     }
 
     /** Creates the state of a new process. */
@@ -32,7 +32,7 @@ abstract class Node {
 
     final void startProcess() {
         if (process == null) {
-            world.traceEvent(() -> id + " starts");
+            environment.traceEvent(() -> id + " starts");
             NodeProcess started = new NodeProcess(this);
             process = started;
             onStarted(started);
@@ -41,7 +41,7 @@ abstract class Node {
 
     final void killProcess() {
         if (process != null) {
-            world.traceEvent(() -> id + " is killed");
+            environment.traceEvent(() -> id + " is killed");
             process.kill();
             process = null;
             onKilled();
@@ -50,7 +50,7 @@ abstract class Node {
 
     final void setPaused(boolean paused) {
         if (process != null && process.isPaused() != paused) {
-            world.traceEvent(() -> id + (paused ? " pauses" : " resumes"));
+            environment.traceEvent(() -> id + (paused ? " pauses" : " resumes"));
             process.setPaused(paused);
         }
     }

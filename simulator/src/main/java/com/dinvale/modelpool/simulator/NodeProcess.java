@@ -4,10 +4,10 @@ import com.dinvale.modelpool.api.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** One life of a node: an event loop with a clock of its own origin and rate, which keeps running during a pause. */
+/** One incarnation of a node: an event loop with a clock of its own origin and rate, which keeps running during a pause. */
 final class NodeProcess implements Scheduler {
     final Node node;
-    private final World world;
+    private final Environment environment;
     private final long originNanos;
     private final double clockRate;
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
@@ -18,20 +18,20 @@ final class NodeProcess implements Scheduler {
 
     NodeProcess(Node node) {
         this.node = node;
-        world = node.world;
-        originNanos = world.random.nextLong(-1_000_000 * World.SECOND, 1_000_000 * World.SECOND);
-        clockRate = 1 + world.maxDrift * world.random.nextInt(-1, 2);
+        environment = node.environment;
+        originNanos = environment.random.nextLong(-1_000_000 * Environment.SECOND, 1_000_000 * Environment.SECOND);
+        clockRate = 1 + environment.maxDrift * environment.random.nextInt(-1, 2);
     }
 
     @Override
     public long getNanos() {
-        return originNanos + (long) (world.getNanos() * clockRate);
+        return originNanos + (long) (environment.getNanos() * clockRate);
     }
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
         Task timer = new Task(task);
-        world.time.schedule(delayNanos <= 0 ? 0 : (long) (delayNanos / clockRate) + 2, () -> {
+        environment.time.schedule(delayNanos <= 0 ? 0 : (long) (delayNanos / clockRate) + 2, () -> {
             if (!timer.cancelled) {
                 runOrQueue(dueTimers, timer);
             }
@@ -47,7 +47,7 @@ final class NodeProcess implements Scheduler {
         if (paused && !killed) {
             queue.add(event);
         } else if (!killed) {
-            world.runEvent(node, event);
+            environment.runEvent(node, event);
         }
     }
 
@@ -71,10 +71,11 @@ final class NodeProcess implements Scheduler {
     void setPaused(boolean value) {
         paused = value;
         pauseCount += value ? 1 : 0;
-        double timerChance = world.random.nextInt(3) / 2.0;
+        double timerChance = environment.random.nextInt(3) / 2.0;
         while (!paused && !killed && dueTimers.size() + receivedMessages.size() > 0) {
-            boolean timerFirst = receivedMessages.isEmpty() || (!dueTimers.isEmpty() && world.drawChance(timerChance));
-            world.runEvent(node, (timerFirst ? dueTimers : receivedMessages).remove());
+            boolean timerFirst =
+                    receivedMessages.isEmpty() || (!dueTimers.isEmpty() && environment.drawChance(timerChance));
+            environment.runEvent(node, (timerFirst ? dueTimers : receivedMessages).remove());
         }
     }
 

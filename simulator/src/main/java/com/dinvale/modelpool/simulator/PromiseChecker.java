@@ -23,8 +23,8 @@ final class PromiseChecker {
     /** Gateways that must hold a lease after every event. */
     List<GatewayNode> servingGateways = List.of();
 
-    /** Whether the faults are within those under which an admitted critical request must get a result. */
-    boolean requiresCriticalResults;
+    /** The critical model whose admitted requests must get results under the present faults; empty for none. */
+    String guaranteedModel = "";
 
     long requestCount;
     long admissionCount;
@@ -184,7 +184,7 @@ final class PromiseChecker {
         }
 
         void recordFallback(String message) {
-            if (requiresCriticalResults && model.equals(Operator.CRITICAL_MODEL)) {
+            if (model.equals(guaranteedModel)) {
                 throw new ViolationException("P2", this + " was admitted, but got " + message);
             }
         }

@@ -152,7 +152,7 @@ public final class Simulation {
     /** P2: the other models surge twelvefold, and one of the five workers fails. */
     private void runSurgePhase() {
         world.time.advanceBy(7 * SECOND);
-        world.checker.requiresCriticalResults = true;
+        world.checker.guaranteedModel = Operator.CRITICAL_MODEL;
         world.time.scheduleRepeating(50 * MILLISECOND, () -> {
             sendRequests(world.selectRandom(world.gateways), Operator.OTHER_MODELS.getFirst(), 16);
             sendRequests(world.selectRandom(world.gateways), Operator.CRITICAL_MODEL, 1);

@@ -29,10 +29,10 @@ final class WorkerLinks {
     private final Set<String> workerIds = new HashSet<>();
     private final Map<String, WorkerLink> links = new HashMap<>();
 
-    WorkerLinks(NodeProcess process, Router<String> router) {
+    WorkerLinks(World world, NodeProcess process, Router<String> router) {
         this.process = process;
         this.router = router;
-        world = process.node.world;
+        this.world = world;
         process.scheduleRepeating(DIAL_INTERVAL_NANOS, this::dialWorkers);
     }
 

@@ -30,6 +30,7 @@ final class WorkerNode extends Node {
     static final long MODEL_BYTES = 1 << 20;
     static final long SERVICE_NANOS = 30 * World.MILLISECOND;
 
+    final World world;
     /** What can go wrong with one execution. */
     private enum Fault {
         INVALID_INPUT,
@@ -51,6 +52,7 @@ final class WorkerNode extends Node {
 
     WorkerNode(World world, String id) {
         super(world, id);
+        this.world = world;
         spec = WorkerSpec.newBuilder()
                 .setLinkAddress(id)
                 .setArtifactAddress(id)
@@ -94,7 +96,7 @@ final class WorkerNode extends Node {
 
         Incarnation(NodeProcess process) {
             this.process = process;
-            link = new ControlLink(process, this);
+            link = new ControlLink(world, process, this);
             core = new WorkerCore<>(
                     id,
                     spec,
