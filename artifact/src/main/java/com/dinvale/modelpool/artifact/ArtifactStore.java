@@ -1,12 +1,7 @@
 package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.OperationFailedException;
-import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.artifact.s3.S3Store;
-import com.dinvale.modelpool.artifact.store.StoreClient;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
-import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -14,11 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking, thread-safe client of the artifact store. Methods throw {@link OperationFailedException} if the store
@@ -26,31 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ArtifactStore extends AutoCloseable {
     int CONCURRENT_TRANSFERS = 16;
-
-    static ArtifactStore open(String url, Security security, @Nullable String token) {
-        return open(StoreLocation.parseLocation(url), security, token);
-    }
-
-    /** Opens the store for a node, which presents its certificate if it has one. */
-    static ArtifactStore open(StoreLocation location, Security security, @Nullable String token) {
-        return location.isS3()
-                ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), () -> token);
-    }
-
-    /** Opens the store for a caller that has no certificate. */
-    static ArtifactStore openAsClient(StoreLocation location, @Nullable Path authorityFile, @Nullable String token) {
-        return openWithCredentials(location, authorityFile, () -> token);
-    }
-
-    /** Opens the store for a caller that has no certificate; {@code credentials} is called for every request. */
-    static ArtifactStore openWithCredentials(
-            StoreLocation location, @Nullable Path authorityFile, Supplier<@Nullable String> credentials) {
-        SSLContext context = authorityFile == null ? null : TrustedAuthorities.createClientContext(authorityFile);
-        return location.isS3()
-                ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> Optional.ofNullable(context), credentials);
-    }
 
     /** Returns once the file is durable in the store. Pushing it again replaces a damaged copy. */
     ApprovedArtifact pushFile(Path file);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.*;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.artifact.TransferFleet.Worker;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
@@ -291,12 +292,12 @@ class PeerTransferTest {
                 0,
                 true);
         fleet.location = StoreLocation.parseLocation("https://127.0.0.1:" + store.getPort());
-        try (ArtifactStore admin = ArtifactStore.openAsClient(
+        try (ArtifactStore admin = ArtifactStores.openAsClient(
                         fleet.location, authority.getCertificateFile(), TransferFleet.TOKEN);
                 ArtifactStore anonymous =
-                        ArtifactStore.openAsClient(fleet.location, authority.getCertificateFile(), null);
-                ArtifactStore monitor = ArtifactStore.open(fleet.location, security.get(NodeRole.MONITOR), null);
-                ArtifactStore node = ArtifactStore.open(fleet.location, security.get(NodeRole.WORKER), null)) {
+                        ArtifactStores.openAsClient(fleet.location, authority.getCertificateFile(), null);
+                ArtifactStore monitor = ArtifactStores.open(fleet.location, security.get(NodeRole.MONITOR), null);
+                ArtifactStore node = ArtifactStores.open(fleet.location, security.get(NodeRole.WORKER), null)) {
             artifact = admin.pushFile(fleet.writeFile(33 << 20, 1));
             assertThat(node.findArtifact(artifact.getDigest())).contains(artifact);
             assertThatThrownBy(() -> anonymous.openContent(artifact.getDigest()))

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.transport.Security;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -60,7 +61,7 @@ class S3FaultsTest {
                 StoreLocation.DEFAULT_REGION,
                 Files.writeString(
                         directory.resolve("keys"), "[default]\naws_access_key_id = a\naws_secret_access_key = b\n"));
-        store = ArtifactStore.open(fleet.location, Security.LOOPBACK, null);
+        store = ArtifactStores.open(fleet.location, Security.LOOPBACK, null);
         file = fleet.writeFile(1000, 1);
     }
 

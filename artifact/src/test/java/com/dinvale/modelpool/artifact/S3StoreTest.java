@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.*;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.transport.Security;
 import java.io.File;
 import java.io.IOException;
@@ -117,7 +118,7 @@ class S3StoreTest {
         prefix = "pool/" + UUID.randomUUID();
         fleet.location = createLocation(
                 "\uFEFF[default]\r\nAWS_ACCESS_KEY_ID = test-key\r\naws_secret_access_key = test-secret\r\n");
-        store = ArtifactStore.open(fleet.location, Security.LOOPBACK, null);
+        store = ArtifactStores.open(fleet.location, Security.LOOPBACK, null);
     }
 
     private StoreLocation createLocation(String credentials) throws IOException {
@@ -183,12 +184,12 @@ class S3StoreTest {
     @Test
     void badCredentialsGiveClearErrors() throws IOException {
         StoreLocation incomplete = createLocation("[default]\naws_access_key_id = test-key\n");
-        assertThatThrownBy(() -> ArtifactStore.open(incomplete, Security.LOOPBACK, null))
+        assertThatThrownBy(() -> ArtifactStores.open(incomplete, Security.LOOPBACK, null))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("aws_secret_access_key");
         StoreLocation wrong =
                 createLocation("[default]\naws_access_key_id = test-key\naws_secret_access_key = wrong\n");
-        try (ArtifactStore refused = ArtifactStore.open(wrong, Security.LOOPBACK, null)) {
+        try (ArtifactStore refused = ArtifactStores.open(wrong, Security.LOOPBACK, null)) {
             assertThatThrownBy(refused::listArtifacts)
                     .isInstanceOf(OperationFailedException.class)
                     .hasMessageContaining("403");

@@ -8,7 +8,7 @@ import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -129,7 +129,7 @@ class StoreNodeTest {
     void writesNeedTheToken() throws IOException {
         Path file = fleet.writeFile(8 * SIZE, 2);
         for (String token : Arrays.asList(null, "wrong")) {
-            try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, token)) {
+            try (ArtifactStore store = ArtifactStores.open(fleet.location, Security.LOOPBACK, token)) {
                 assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");
                 assertThatThrownBy(() -> store.deleteArtifact(artifact.getDigest(), Duration.ZERO))
                         .hasMessageContaining("401");
@@ -150,12 +150,12 @@ class StoreNodeTest {
         String expired = new StoreGrant(StoreGrant.Access.WRITE, Instant.now().getEpochSecond())
                 .formatCredential(TransferFleet.TOKEN);
         for (String credential : List.of(read, read.replace("READ", "WRITE"), expired)) {
-            try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, credential)) {
+            try (ArtifactStore store = ArtifactStores.open(fleet.location, Security.LOOPBACK, credential)) {
                 assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("401");
             }
         }
         assertThat(fleet.client.requestGrant(write, StoreGrant.Access.WRITE)).isEmpty();
-        try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, write)) {
+        try (ArtifactStore store = ArtifactStores.open(fleet.location, Security.LOOPBACK, write)) {
             store.pushFile(file);
         }
         assertThat(fleet.client.listArtifacts()).hasSize(2);
@@ -209,7 +209,7 @@ class StoreNodeTest {
 
     private boolean deleteWithGrant(StoreGrant.Access access) {
         String grant = fleet.client.requestGrant(TransferFleet.TOKEN, access).orElseThrow();
-        try (ArtifactStore store = ArtifactStore.open(fleet.location, Security.LOOPBACK, grant)) {
+        try (ArtifactStore store = ArtifactStores.open(fleet.location, Security.LOOPBACK, grant)) {
             return store.deleteArtifact(artifact.getDigest(), Duration.ofHours(1));
         }
     }

@@ -2,7 +2,9 @@ package com.dinvale.modelpool.artifact;
 
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.transfer.Tracker;
 import com.dinvale.modelpool.transport.*;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -41,7 +43,7 @@ public final class TransferFleet implements AutoCloseable {
         store = createStore(0);
         storePort = store.getPort();
         location = StoreLocation.parseLocation("http://127.0.0.1:" + storePort);
-        client = ArtifactStore.open(location, Security.LOOPBACK, TOKEN);
+        client = ArtifactStores.open(location, Security.LOOPBACK, TOKEN);
         startLeader();
     }
 

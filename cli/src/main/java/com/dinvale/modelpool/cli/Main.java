@@ -3,6 +3,7 @@ package com.dinvale.modelpool.cli;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.TrustedAuthorities;
+import com.dinvale.modelpool.cli.options.Converters;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;

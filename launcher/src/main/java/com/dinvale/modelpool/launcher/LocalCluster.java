@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.StoreLocation;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import java.nio.file.Files;
@@ -193,7 +194,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Uploads {@code files} to the store of {@code manifest}, and returns their digests in the same order. */
     public static List<String> pushFiles(ClusterManifest manifest, List<Path> files) {
-        try (ArtifactStore store = ArtifactStore.openAsClient(
+        try (ArtifactStore store = ArtifactStores.openAsClient(
                 StoreLocation.parseLocation(manifest.store()),
                 manifest.findAuthorityFile(),
                 manifest.readAdminToken())) {

@@ -11,7 +11,6 @@ import java.time.Clock;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -20,7 +19,6 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,31 +118,22 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** The root packages of two modules hold both an entry point and the types that their subpackages share. */
     @Test
     void packagesHaveNoCycles() {
-        Set<String> mixedRoots = Set.of(ROOT + ".artifact", ROOT + ".cli");
-
-        assertThat(findCycles(JavaClass::getPackageName, name -> !mixedRoots.contains(name)))
-                .isEmpty();
+        assertThat(findCycles(JavaClass::getPackageName)).isEmpty();
     }
 
     @Test
     void classesHaveNoLargeCycles() {
-        // The simulator's nodes and network all act on one World.
-        List<String> exemptPrefixes = List.of(ROOT + ".simulator.");
-
-        assertThat(findCycles(
-                        type -> type.getName().replaceFirst("\\$.*", ""),
-                        name -> exemptPrefixes.stream().noneMatch(name::startsWith)))
+        assertThat(findCycles(type -> type.getName().replaceFirst("\\$.*", "")))
                 .allMatch(cycle -> cycle.size() <= MAX_CLASS_CYCLE_SIZE);
     }
 
     /** Returns the strongly connected components of more than one group, where {@code grouping} names a class's group. */
-    private static Set<Set<String>> findCycles(Function<JavaClass, String> grouping, Predicate<String> filter) {
+    private static Set<Set<String>> findCycles(Function<JavaClass, String> grouping) {
         Map<String, Set<String>> reachable = new HashMap<>();
         for (JavaClass type : CLASSES) {
-            if (!type.getPackageName().startsWith(ROOT + ".api.proto") && filter.test(grouping.apply(type))) {
+            if (!type.getPackageName().startsWith(ROOT + ".api.proto")) {
                 reachable
                         .computeIfAbsent(grouping.apply(type), _ -> new HashSet<>())
                         .addAll(type.getDirectDependenciesFromSelf().stream()

@@ -5,7 +5,7 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.artifact.ArtifactLease;
 import com.dinvale.modelpool.artifact.VerifiedImage;
-import com.dinvale.modelpool.artifact.WorkerArtifacts;
+import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.worker.process.ArtifactImage;
 import com.dinvale.modelpool.worker.process.CpuIsolation;

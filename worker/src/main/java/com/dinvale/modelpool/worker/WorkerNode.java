@@ -7,7 +7,7 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
-import com.dinvale.modelpool.artifact.WorkerArtifacts;
+import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.transport.IoLoops;

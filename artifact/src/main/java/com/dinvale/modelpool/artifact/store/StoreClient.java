@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoredArtifact;
 import com.dinvale.modelpool.artifact.UploadSource;
 import com.dinvale.modelpool.transport.Security;

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
 import com.dinvale.modelpool.artifact.ChunkManifest;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.http.HttpCall;

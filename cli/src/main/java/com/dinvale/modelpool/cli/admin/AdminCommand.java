@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.cli.options.ClusterOptions;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.net.URLEncoder;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package com.dinvale.modelpool.cli.artifact;
 
-import com.dinvale.modelpool.artifact.store.StoreGrant;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

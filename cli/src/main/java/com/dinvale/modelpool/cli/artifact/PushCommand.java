@@ -1,9 +1,9 @@
 package com.dinvale.modelpool.cli.artifact;
 
 import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.UploadSource;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
-import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.cli.options.ClusterOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;

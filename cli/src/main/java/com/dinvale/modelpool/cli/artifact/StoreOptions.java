@@ -2,9 +2,10 @@ package com.dinvale.modelpool.cli.artifact;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoreLocation;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
-import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
+import com.dinvale.modelpool.cli.options.ClusterOptions;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import java.nio.file.Path;
 import java.util.Map;
@@ -75,16 +76,16 @@ public class StoreOptions {
         }
         StoreLocation location = createLocation();
         if (location.isS3()) {
-            return ArtifactStore.openAsClient(location, null, null);
+            return ArtifactStores.openAsClient(location, null, null);
         }
-        ArtifactStore store = ArtifactStore.openAsClient(location, cluster.findAuthorityFile(), cluster.readToken());
+        ArtifactStore store = ArtifactStores.openAsClient(location, cluster.findAuthorityFile(), cluster.readToken());
         // The root token needs no controller. The store does not know named tokens, so the leader vouches for those.
         if (!cluster.hasControllers()
                 || store.requestGrant(cluster.readToken(), access).isPresent()) {
             return store;
         }
         store.close();
-        return ArtifactStore.openWithCredentials(
+        return ArtifactStores.openWithCredentials(
                 location, cluster.findAuthorityFile(), new LeaderGrants(cluster.createAdminClient(), access));
     }
 }

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.artifact;
 
 import com.dinvale.modelpool.api.proto.TransferScheme;
 import com.dinvale.modelpool.artifact.TransferSettings;
-import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.options.Converters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

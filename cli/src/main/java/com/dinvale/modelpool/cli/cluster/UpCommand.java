@@ -3,7 +3,7 @@ package com.dinvale.modelpool.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;

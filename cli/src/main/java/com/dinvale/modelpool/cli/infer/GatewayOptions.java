@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.infer;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.SecretFiles;
-import com.dinvale.modelpool.cli.ClusterOptions;
+import com.dinvale.modelpool.cli.options.ClusterOptions;
 import com.dinvale.modelpool.client.ModelPoolClient;
 import java.nio.file.Path;
 import java.time.Duration;

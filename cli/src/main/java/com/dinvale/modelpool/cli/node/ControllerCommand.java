@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
 import com.dinvale.modelpool.controller.ControllerNode;
@@ -60,7 +61,7 @@ public final class ControllerCommand extends NodeCommand {
     @Override
     RunningNode startNode(NodeSettings settings) {
         Map<String, Address> addresses = parsePeers(settings);
-        ArtifactStore artifacts = ArtifactStore.open(store.createLocation(), settings.security(), null);
+        ArtifactStore artifacts = ArtifactStores.open(store.createLocation(), settings.security(), null);
         return new ControllerNode(new ControllerSettings(
                 settings,
                 linkPort,

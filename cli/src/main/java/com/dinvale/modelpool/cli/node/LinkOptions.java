@@ -1,7 +1,7 @@
 package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.options.Converters;
 import java.util.List;
 import picocli.CommandLine.Option;
 

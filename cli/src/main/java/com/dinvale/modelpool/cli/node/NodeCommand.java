@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.cli.Logging;
+import com.dinvale.modelpool.cli.logging.Logging;
 import com.dinvale.modelpool.launcher.Posix;
 import com.dinvale.modelpool.transport.NameResolver;
 import com.dinvale.modelpool.transport.NodeSettings;

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.proxy.ProxyNode;
 import com.dinvale.modelpool.proxy.ProxySettings;

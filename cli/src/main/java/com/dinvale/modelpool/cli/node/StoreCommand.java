@@ -2,7 +2,7 @@ package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.artifact.store.StoreNode;
-import com.dinvale.modelpool.cli.Converters;
+import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
 import java.nio.file.Path;

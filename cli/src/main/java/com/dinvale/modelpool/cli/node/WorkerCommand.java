@@ -2,8 +2,8 @@ package com.dinvale.modelpool.cli.node;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
-import com.dinvale.modelpool.cli.Converters;
 import com.dinvale.modelpool.cli.artifact.TransferOptions;
+import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;

@@ -2,8 +2,8 @@ package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.SecretFiles;
+import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.store.StoreClient;
-import com.dinvale.modelpool.artifact.store.StoreGrant;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.cli;
+package com.dinvale.modelpool.cli.logging;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;

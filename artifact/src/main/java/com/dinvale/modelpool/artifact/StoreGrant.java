@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.artifact.store;
+package com.dinvale.modelpool.artifact;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -33,7 +33,7 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
     }
 
     /** Returns the grant in {@code credential}, or null unless {@code rootToken} has signed it. */
-    static @Nullable StoreGrant parseCredential(String credential, String rootToken) {
+    public static @Nullable StoreGrant parseCredential(String credential, String rootToken) {
         Matcher matcher = FORMAT.matcher(credential);
         if (!matcher.matches()) {
             return null;
@@ -55,7 +55,7 @@ public record StoreGrant(Access access, long expiryEpochSeconds) {
         }
     }
 
-    boolean allowsAccess(Access required, Instant now) {
+    public boolean allowsAccess(Access required, Instant now) {
         return now.getEpochSecond() < expiryEpochSeconds
                 && (access == required || (access == Access.WRITE && required == Access.READ));
     }

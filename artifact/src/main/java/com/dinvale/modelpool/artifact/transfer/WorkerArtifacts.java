@@ -1,8 +1,10 @@
-package com.dinvale.modelpool.artifact;
+package com.dinvale.modelpool.artifact.transfer;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.proto.*;
-import com.dinvale.modelpool.artifact.transfer.TransferEngine;
+import com.dinvale.modelpool.artifact.ArtifactLease;
+import com.dinvale.modelpool.artifact.TransferSettings;
+import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.cli;
+package com.dinvale.modelpool.cli.logging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

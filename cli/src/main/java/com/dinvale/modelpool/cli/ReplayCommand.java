@@ -1,6 +1,5 @@
-package com.dinvale.modelpool.cli.cluster;
+package com.dinvale.modelpool.cli;
 
-import com.dinvale.modelpool.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Runs several commands in one JVM, so that {@link ClientTraining} records them all in one cache. */
+/** Runs several commands in one JVM, so that the training of the client commands records them all in one cache. */
 @Command(
         name = "replay",
         hidden = true,

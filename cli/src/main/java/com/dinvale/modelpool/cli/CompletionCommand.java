@@ -1,6 +1,5 @@
-package com.dinvale.modelpool.cli.cluster;
+package com.dinvale.modelpool.cli;
 
-import com.dinvale.modelpool.cli.Main;
 import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.cli;
+package com.dinvale.modelpool.cli.options;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.ByteSizes;
@@ -13,7 +13,7 @@ import picocli.CommandLine.ITypeConverter;
 public final class Converters {
     private Converters() {}
 
-    static void registerAll(CommandLine commandLine) {
+    public static void registerAll(CommandLine commandLine) {
         commandLine.registerConverter(Address.class, text -> convertValue(Address::parseAddress, text));
         commandLine.registerConverter(Duration.class, text -> convertValue(Durations::parseDuration, text));
         commandLine.setCaseInsensitiveEnumValuesAllowed(true);

@@ -1,4 +1,4 @@
-package com.dinvale.modelpool.cli;
+package com.dinvale.modelpool.cli.options;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
