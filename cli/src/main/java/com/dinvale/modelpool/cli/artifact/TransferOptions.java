@@ -40,9 +40,8 @@ public final class TransferOptions extends StoreOptions {
     @Nullable
     Long cacheBytes;
 
-    // Saves disk space, and is off because every restart and surge then fetches again, and nothing is prefetched. Turn
-    // it
-    // on if the disk holds little more than the resident models: journal/cold-load-gains.md.
+    // Saves disk space, and is off because every restart and surge then fetches again, and nothing is prefetched.
+    // Turn it on if the disk holds little more than the resident models: journal/cold-load-gains.md.
     @Option(names = "--no-artifact-cache", description = "Delete an artifact as soon as no replica uses it.")
     boolean cacheDisabled;
 

@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
 public final class GatewayCommand extends NodeCommand {
     private static final int MAX_IO_THREADS = 64;
 
-    /** Without one of these, the OpenTelemetry SDK is not even loaded. */
+    /**
+     * One of these turns spans on, which put the gateway into a caller's traces. They are off because they need a
+     * collector, and take up to 4% of the CPU time in a flood of refusals: journal/request-tracing.md.
+     */
     private static final List<String> SPAN_VARIABLES =
             List.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_TRACES_EXPORTER");
 
@@ -55,6 +58,9 @@ public final class GatewayCommand extends NodeCommand {
     int ioThreads = Math.min(4, Runtime.getRuntime().availableProcessors());
 
     /** With 0, critical traffic has only priority on the shared threads: journal/gateway-isolation.md. */
+    // 0 saves threads. It is not the default, because twice as many seconds then have a slow critical tail. Use it if
+    // no
+    // model is critical or all inputs are small: journal/gateway-isolation.md.
     @Option(
             names = "--critical-io-threads",
             paramLabel = "COUNT",
@@ -66,6 +72,8 @@ public final class GatewayCommand extends NodeCommand {
     @Option(names = "--dispatch", hidden = true)
     String dispatch = "";
 
+    // false saves the probes and under 1% of the executions. It is not the default, because every request on a paused
+    // worker then misses its deadline. Use it only to measure hedging: journal/hedging.md.
     @Option(
             names = "--hedging",
             arity = "1",
@@ -73,7 +81,8 @@ public final class GatewayCommand extends NodeCommand {
             description = "Whether an overdue attempt is repeated on another worker (default: ${DEFAULT-VALUE}).")
     boolean hedging = true;
 
-    /** Off by default, because an overload then writes 20 lines a second per model: journal/request-tracing.md. */
+    // Names the worker and the times of each late request, and is off because an overload then writes 20 lines a second
+    // per model. Turn it on to investigate single requests: journal/request-tracing.md.
     @Option(
             names = "--access-log",
             paramLabel = "RATIO",
@@ -95,6 +104,8 @@ public final class GatewayCommand extends NodeCommand {
             description = "After that, the longest wait for admitted requests; the rest get a fallback (default: 30s).")
     Duration drainTimeout = Duration.ofSeconds(30);
 
+    // 0s makes a gateway ready 2 s sooner. It is not the default, because the first second then has a p99 of 489 ms
+    // instead of 30. Use it in tests that do not measure latency: journal/gateway-warm-up.md.
     @Option(
             names = "--warm-up-limit",
             paramLabel = "DURATION",

@@ -42,6 +42,8 @@ public final class ProxyCommand implements Callable<Integer> {
     @Nullable
     Path authorityFile;
 
+    // false confines the proxy to the given addresses. It is not the default, because added gateways then get none of
+    // its traffic. Use it if the gateways' advertised addresses are unreachable from here: journal/proxy.md.
     @Option(
             names = "--discovery",
             arity = "1",

@@ -35,6 +35,8 @@ public final class WorkerCommand extends NodeCommand {
     @Nullable
     Integer slotCount;
 
+    // Serves models in any language, and is off because approving such a model runs its code on the worker. Turn it on
+    // if everyone who may approve digests is trusted with that: journal/process-runtime.md.
     @Option(
             names = "--allow-process-runtime",
             description = "Run the programs of models with 'runtime: process'. They get this worker's user and files.")
