@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,21 @@ class PlannerRolloutTest {
             assertThat(pool.listReady(MODEL)).isNotEmpty();
             return pool.countReady(MODEL, digest) == 0 && pool.planner.isSettled();
         });
+    }
+
+    /** The pause leaves the only exclusive slot on the last outdated replica, and no worker for another successor. */
+    @Test
+    void successorsWithoutSlotsTakeOverThoseOfTheLastOutdatedReplica() {
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 3072, 3));
+        pool.addModels(pool.createModel(MODEL, Priority.CRITICAL, 2048, 20, 1, 2));
+        pool.advanceSeconds(10);
+        pool.startRollout(MODEL, "model.1");
+        pool.advanceSeconds(8);
+
+        List.copyOf(pool.workersById.values()).getLast().pause(10_000_000_000L);
+        pool.advanceSeconds(70);
+
+        assertThat(pool.describeModel(MODEL).rollout().phase()).isEqualTo("complete");
     }
 
     @Test

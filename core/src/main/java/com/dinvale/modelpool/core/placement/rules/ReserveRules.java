@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 
 /** Restores each model's pinned replicas and reserved slots, and loads their successors in a rollout. */
@@ -32,6 +33,7 @@ public final class ReserveRules {
             ReserveRules::defragmentWorkers,
             ReserveRules::addReplicasForSlots,
             ReserveRules::promoteForSuspectWorkers,
+            ReserveRules::addSlotsToSuccessors,
             ReserveRules::loadSuccessors);
 
     private ReserveRules() {}
@@ -103,15 +105,20 @@ public final class ReserveRules {
         return search.getActions();
     }
 
-    /**
-     * Spreads the missing slots over the pinned replicas, as far as their workers have them. A share grows by at least a
-     * replica's even part, so that the loss of a few workers does not change every other one.
-     */
     private static List<Action> addMissingSlots(ClusterState state, ModelState model) {
         List<Replica> pinned = selectRetained(state, model);
         Shortfall shortfall = Shortfall.computeForReserve(model, pinned);
-        if (shortfall.slots() <= SLOT_TOLERANCE
-                || (shortfall.replicaCount() > 0 && model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED)) {
+        return shortfall.replicaCount() > 0 && model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
+                ? List.of()
+                : addSlots(state, model, pinned, shortfall.slots());
+    }
+
+    /**
+     * Spreads {@code slots} over the replicas in {@code pinned}, as far as their workers have them. A share grows by at
+     * least a replica's even part, so that the loss of a few workers does not change every other one.
+     */
+    private static List<Action> addSlots(ClusterState state, ModelState model, List<Replica> pinned, double slots) {
+        if (slots <= SLOT_TOLERANCE) {
             return List.of();
         }
         Map<Replica, Double> spareSlots = new LinkedHashMap<>();
@@ -121,7 +128,7 @@ public final class ReserveRules {
                 .sorted(Comparator.comparingDouble(Replica::getReservedSlots))
                 .forEach(replica -> spareSlots.put(replica, countSpareSlots(state, replica)));
         Map<Replica, Double> slotsByReplica = new LinkedHashMap<>();
-        double missingSlots = shortfall.slots();
+        double missingSlots = slots;
         spareSlots.values().removeIf(spare -> spare <= SLOT_TOLERANCE);
         while (missingSlots > SLOT_TOLERANCE && !spareSlots.isEmpty()) {
             double step =
@@ -167,6 +174,22 @@ public final class ReserveRules {
                 .stream()
                         .<Action>map(replica -> new Action.Retire(replica, retiring.isEmpty()))
                         .toList();
+    }
+
+    /** Lets the successors reserve what one outdated replica holds, where only its slots keep it from being released. */
+    private static List<Action> addSlotsToSuccessors(ClusterState state, ModelState model) {
+        List<Replica> retained = selectRetained(state, model, LIVENESS.suspectNanos());
+        if (retained.size() <= model.getReserveReplicas()
+                || !retained.stream().allMatch(replica -> replica.isEstablished(state.getNanos()))) {
+            return List.of();
+        }
+        double spareSlots = Replica.sumReservedSlots(retained) - model.getReserveSlots();
+        OptionalDouble heldSlots = retained.stream()
+                .filter(Replica::isOutdated)
+                .mapToDouble(Replica::getReservedSlots)
+                .min();
+        retained.removeIf(Replica::isOutdated);
+        return heldSlots.isEmpty() ? List.of() : addSlots(state, model, retained, heldSlots.getAsDouble() - spareSlots);
     }
 
     /** Loads the next batch of the target version. Without a reserve, {@link DemandRules} loads the canary. */
