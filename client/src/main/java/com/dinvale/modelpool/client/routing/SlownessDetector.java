@@ -35,6 +35,8 @@ final class SlownessDetector {
 
     private final Map<Address, Evidence> evidenceByGateway = new HashMap<>();
     private final List<Evidence> rotation = new ArrayList<>();
+    private long lastSampleNanos;
+    private long sampleIntervalNanos;
     private int referenceIndex;
     private long avoidanceCount;
 
@@ -42,6 +44,7 @@ final class SlownessDetector {
         Evidence evidence = new Evidence(gateway, nowNanos);
         evidenceByGateway.put(gateway, evidence);
         rotation.add(evidence);
+        lastSampleNanos = nowNanos;
     }
 
     void removeGateway(Address gateway) {
@@ -59,6 +62,10 @@ final class SlownessDetector {
 
     void recordCall(Address gateway, LatencySeries series, long latencyNanos, long nowNanos) {
         Evidence evidence = evidenceByGateway.get(gateway);
+        // An idle time says nothing about the rate of calls.
+        sampleIntervalNanos +=
+                (Math.min(nowNanos - lastSampleNanos, THRESHOLDS.minAvoidanceNanos()) - sampleIntervalNanos) / 64;
+        lastSampleNanos = nowNanos;
         if (evidence != null) {
             evidence.units = addSample(evidence, series, latencyNanos, nowNanos);
         }
@@ -107,9 +114,13 @@ final class SlownessDetector {
             return;
         }
         avoidanceCount++;
+        long firstNanos = Math.clamp(
+                THRESHOLDS.minAvoidedCalls() * sampleIntervalNanos * rotation.size(),
+                THRESHOLDS.minAvoidanceNanos(),
+                THRESHOLDS.maxFirstAvoidanceNanos());
         evidence.avoidanceNanos = nowNanos - evidence.avoidanceEndNanos < evidence.avoidanceNanos
-                ? Math.min(2 * evidence.avoidanceNanos, THRESHOLDS.maxAvoidanceNanos())
-                : THRESHOLDS.minAvoidanceNanos();
+                ? Math.min(2 * evidence.avoidanceNanos, THRESHOLDS.maxAvoidanceFactor() * firstNanos)
+                : firstNanos;
         evidence.avoidanceEndNanos = nowNanos + evidence.avoidanceNanos;
         rotation.stream()
                 .filter(other -> other.isAvoided(nowNanos))

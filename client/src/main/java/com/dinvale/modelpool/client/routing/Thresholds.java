@@ -22,7 +22,10 @@ import java.time.Duration;
  * @param toleratedUnits subtracted from each sample, so that the evidence against an equal gateway stays near zero
  * @param slowUnits the evidence at which a gateway is avoided
  * @param minAvoidanceNanos how long a gateway is first avoided; doubled whenever it is still slow on its return
- * @param maxAvoidanceNanos the limit of that doubling
+ * @param minAvoidedCalls a caller with few calls avoids a gateway until it would have sent it this many, because each
+ *     return costs two slow calls
+ * @param maxFirstAvoidanceNanos the limit of that extension
+ * @param maxAvoidanceFactor the limit of the doubling
  */
 record Thresholds(
         long checkPeriodNanos,
@@ -39,7 +42,9 @@ record Thresholds(
         double toleratedUnits,
         double slowUnits,
         long minAvoidanceNanos,
-        long maxAvoidanceNanos) {
+        int minAvoidedCalls,
+        long maxFirstAvoidanceNanos,
+        int maxAvoidanceFactor) {
     static final Thresholds DEFAULT = new Thresholds(
             /* checkPeriodNanos= */ Duration.ofMillis(5).toNanos(),
             /* pingAfterNanos= */ Duration.ofMillis(10).toNanos(),
@@ -55,7 +60,9 @@ record Thresholds(
             /* toleratedUnits= */ 0.5,
             /* slowUnits= */ 12,
             /* minAvoidanceNanos= */ Duration.ofSeconds(2).toNanos(),
-            /* maxAvoidanceNanos= */ Duration.ofSeconds(16).toNanos());
+            /* minAvoidedCalls= */ 50,
+            /* maxFirstAvoidanceNanos= */ Duration.ofSeconds(15).toNanos(),
+            /* maxAvoidanceFactor= */ 8);
 
     /** Returns the smallest unit of evidence beside a latency of {@code referenceNanos}. */
     double computeMinUnitNanos(double referenceNanos) {

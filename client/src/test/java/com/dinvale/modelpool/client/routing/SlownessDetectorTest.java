@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends calls in turn to the gateways that are not avoided, in virtual time that counts milliseconds. */
 class SlownessDetectorTest {
@@ -92,6 +93,17 @@ class SlownessDetectorTest {
         sendCalls(16, rate, ModelLatency.STEADY, (index, now) -> 0);
         assertThat(sendCalls(5, rate, ModelLatency.STEADY, (index, now) -> 0)[0])
                 .isGreaterThan(0.95 / gatewayCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 300, 3000})
+    void oneSlowGatewayInFortyStaysOutOfTheTailOnANoisyNetwork(int rate) {
+        addGateways(40);
+        Delay network = (index, now) -> 2 + index % 6 + (random.nextInt(100) == 0 ? random.nextInt(40) : 0);
+        sendCalls(60_000.0 / rate, rate, ModelLatency.STEADY, network);
+        assertThat(detector.getAvoidanceCount()).isZero();
+        Delay firstIsSlow = (index, now) -> network.getMillis(index, now) + (index == 0 ? 20 : 0);
+        assertThat(sendCalls(300, rate, ModelLatency.STEADY, firstIsSlow)[0]).isLessThan(0.005);
     }
 
     @ParameterizedTest
