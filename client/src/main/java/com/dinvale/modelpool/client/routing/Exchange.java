@@ -32,9 +32,9 @@ abstract class Exchange {
     /** The stream has ended without a response. */
     abstract void onLost(String cause, boolean reachedGateway);
 
-    /** Returns the time within which the response normally arrives; 0 if that is unknown. */
-    long getExpectedNanos() {
-        return 0;
+    /** Returns the chance that a working gateway would have responded in the last {@code quietNanos}. */
+    double estimateResponseChance(long quietNanos) {
+        return 1;
     }
 
     final void readHeaders(Http2Headers block) {

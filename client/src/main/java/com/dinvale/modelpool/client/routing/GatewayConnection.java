@@ -112,11 +112,11 @@ final class GatewayConnection extends BatchingHttp2Handler {
         return true;
     }
 
-    /** By Little's law. Otherwise a caller with few calls to each gateway would send several pings per call. */
+    /** Without this condition, a caller with few calls to each gateway would send several pings per call. */
     private boolean expectsResponseWithin(long quietNanos) {
         double expectedCount = 0;
         for (Exchange exchange : exchanges.values()) {
-            expectedCount += (double) quietNanos / exchange.getExpectedNanos();
+            expectedCount += exchange.estimateResponseChance(quietNanos);
         }
         return expectedCount >= 1;
     }

@@ -381,8 +381,9 @@ final class RoutedCall {
         }
 
         @Override
-        long getExpectedNanos() {
-            return Math.min(model.latencies.getUsualNanos(), 2 * getSilenceLimitNanos());
+        double estimateResponseChance(long quietNanos) {
+            long usualNanos = Math.min(model.latencies.getUsualNanos(), 2 * getSilenceLimitNanos());
+            return context.clock().getNanos() - startClockNanos >= usualNanos ? 1 : (double) quietNanos / usualNanos;
         }
     }
 }
