@@ -18,14 +18,56 @@ Only the last option was built; the others were rejected on paper.
 
 The unit of a difference is the jitter between successive calls at the *reference* gateway; the jitter over all gateways
 would grow with the very delay that it has to show. An overdue call counts at once, so a gateway that answers pings but no
-calls is found before its deadlines pass. Time in which the caller's own thread did not run does not count. One late call
-starts pings, which decide when calls are rare.
+calls is found before its deadlines pass. Time in which the caller's own thread did not run does not count. An attempt that
+others overtake, at a gateway that returns nothing, counts again whenever its age doubles.
 
 In virtual time (`SlownessDetectorTest`), 10 ms on top of 33 is found within a second with 2, 4 and 40 gateways, and the
 slow one then gets under 1% of the calls. Among four equal gateways, 600,000 calls caused 0 avoidances with steady or
 exponential latencies, 3 with log-normal ones and 11 with a slow mode of 10%; no share moved by more than 0.3 points. Real gateways are
 less equal: the paced bursts of `benchmarks/proxy/run.py cost`, on a model without compute time, caused 150 avoidances in
 187,000 calls, and 35 duplicates.
+
+## Forty gateways on a real network
+
+In virtual time, ten seeds: 31 ms of service, two hops of 2 to 7 ms, and 1% of the calls delayed by up to 40 ms. One gateway
+turns slow for 60 s. The p99 is 48 ms without it, and no healthy gateway lost a measurable share. Each cell has the slow
+gateway's share of the calls (2.5% if nothing is done) and the p99 in ms.
+
+| Calls/s at the caller | +15 ms | +40 ms | +40 ms on a fifth of its calls |
+|---|---|---|---|
+| 3,000 | 0.03%, 48 | 0.03%, 48 | 0.19%, 48 |
+| 300, avoided for 2 s at first | 0.24%, 51 | 0.08%, 49 | 1.57%, 54 |
+| 300, avoided for 50 calls | 0.18%, 50 | 0.06%, 48 | 0.91%, 51 |
+| 30, avoided for 2 s at first | 2.21%, 58 | 0.81%, 69 | 2.46%, 59 |
+| 30, avoided for 50 calls | 1.14%, 56 | 0.52%, 57 | 2.35%, 58 |
+
+So an avoidance now lasts for at least 50 of the calls that the gateway would have got. A gateway that delays only a tenth
+of its calls is hardly ever found.
+
+Pings as a second kind of evidence were deleted (34a3302 has them). They never showed a gain, they see only a gateway's I/O
+thread, and every caller sent 33 of them per second to the gateway that was already slow.
+
+A connection was also pinged after every 10 ms of silence. With few calls to each gateway, that is two pings per receipt, and
+about 14 for a call of 200 ms. It is now pinged only once a reply was to be expected, by the number of its calls and their
+usual latency, or when one is later than usual. Without that last condition, a reply to another call restarted the wait, which
+could delay a hedge by a whole service time.
+
+## A gateway that answers, but cannot serve
+
+A gateway that is cut off from its workers answers pings, so callers passed its failures on: receipts for 0.5 s, other models for
+up to 4 s. A resumed one refused requests within their quota.
+
+| Option | Why not, or why |
+|---|---|
+| `POLICY_STALE` for every model, as for critical ones | When most workers die, every gateway lacks links. Each refusal would lose its reason and be sent to four gateways |
+| Retry any refusal elsewhere while other gateways give results | A model at 110% of its quota looks the same, so a real overload would be multiplied |
+| Hedge every overdue call | With many callers, each has few calls and cannot tell a slow request from a bad gateway |
+| **Keep the reason, and add that the gateway is degraded** | Callers move only to a gateway that is not, so a fault of the whole pool adds no attempts |
+
+A gateway is degraded while it is impaired ([gateway-recovery.md](gateway-recovery.md)), hears no peer, or has found two
+different workers silent without a message from any in between. The last takes one request: under 90 ms in the simulator. A
+failure at the deadline comes too late, so a caller with an overdue call asks the gateway for its directory, which has the same
+flag. A gateway that was silent or disconnected at a poll counts as degraded until it has answered one.
 
 ## Duplicates
 
@@ -42,8 +84,6 @@ temporary switches, on 12 CPUs of a busy machine; the first two rows alternated.
 | Hedges on silence, but no avoidance | 79.7, 79.0 | 2,329, 2,376 | 27, 26 |
 | The same, with unmarked duplicates | Infinite | 2,349 | 1,648 |
 
-The pings of suspected gateways have a test, but their own gain was not measured.
-
 `benchmarks/proxy/duplicates.json` has clients that also retry by themselves, at once after 80 ms or any refusal (one run). At
 95% of the quota, no receipt was refused during a pause, a slowdown and a kill. At twice the quota, goodput stayed at the
 quota, also beside a slow gateway. The proxy added 103 attempts to the clients' 74,538.
@@ -52,6 +92,8 @@ quota, also beside a slow gateway. The proxy added 103 attempts to the clients' 
 
 - That run had a p99 of 113 ms three seconds into the pause. The silent connection had just been retired, and the idle one
   for large requests, which nobody had pinged, inherited the calls.
+- Of two gateways, a burst could make the healthy one look slow just as the other stopped answering calls. The overdue
+  calls then had no reference, counted only once, and waited for their deadlines: 1 of 18 runs of that test on busy CPUs.
 - A connection younger than 50 ms that got GOAWAY went into backoff, in which calls to a single gateway were refused.
 - Giving Netty's builder a connection object makes it assume a server, which closes after 200 stream resets in 30 s. A
   gateway resets every large request that it refuses early, so under overload whole connections failed over.

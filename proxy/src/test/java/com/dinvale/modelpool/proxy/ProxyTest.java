@@ -245,6 +245,15 @@ class ProxyTest {
     }
 
     @Test
+    void hedgesTheLastFewCallsOfAGatewayThatAnswersOnlyPings() {
+        startProxy(first, second);
+        IntStream.range(0, 200).forEach(index -> infer("critical", "{}"));
+        first.holding = true;
+        assertThat(startCalls("critical", 6))
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+    }
+
+    @Test
     void doesNotHedgeARequestThatIsSlowByItself() {
         startProxy(first, second);
         IntStream.range(0, 200).forEach(index -> infer("critical", "{}"));

@@ -25,6 +25,9 @@ final class Gateway {
     /** What the gateways of a lane share. */
     record Context(EventLoop loop, PauseAwareClock clock, Connector connector, Runnable onChange) {}
 
+    /** On the lane's clock. */
+    long lastResultNanos = Long.MIN_VALUE;
+
     private final Context context;
     private final Address address;
     private final AsciiString scheme;

@@ -15,6 +15,9 @@ final class ModelState {
     /** The fallback that a gateway named last, for replies that the caller itself produces. */
     String fallback;
 
+    /** On the lane's clock. */
+    long lastResultNanos = Long.MIN_VALUE;
+
     long nextProfileNanos = System.nanoTime();
 
     ModelState(ModelProfile profile) {

@@ -300,7 +300,8 @@ final class RoutedCall {
         final GatewayConnection connection;
         private final long startClockNanos = context.clock().getNanos();
         private long nextPollAgeNanos;
-        private boolean sampled = !request.isInference();
+        /** The age at which it last counted as evidence; 0 if it has not. */
+        private long sampledAgeNanos;
 
         Attempt(Selection selection) {
             super(context.settings().budget(), model.profile.critical());
@@ -339,8 +340,12 @@ final class RoutedCall {
         }
 
         private void recordSample(long latencyNanos) {
-            if (!sampled) {
-                sampled = true;
+            // An attempt that others overtake, at a gateway that returns nothing, counts again whenever its age
+            // doubles.
+            // Its first sample may have found no reference, and no further call may come to supply the evidence.
+            boolean overtaken = model.lastResultNanos > startClockNanos && gateway.lastResultNanos < startClockNanos;
+            if (request.isInference() && (sampledAgeNanos == 0 || (overtaken && latencyNanos >= 2 * sampledAgeNanos))) {
+                sampledAgeNanos = latencyNanos;
                 context.detector().recordCall(gateway.getAddress(), model.latencies, latencyNanos, System.nanoTime());
             }
         }
@@ -360,7 +365,9 @@ final class RoutedCall {
                 response.body().release();
                 handleLoss(this, "HTTP status " + response.headers().status() + " without a reason", true);
             } else {
-                long latencyNanos = context.clock().getNanos() - startClockNanos;
+                gateway.lastResultNanos = context.clock().getNanos();
+                model.lastResultNanos = gateway.lastResultNanos;
+                long latencyNanos = gateway.lastResultNanos - startClockNanos;
                 recordSample(latencyNanos);
                 model.latencies.recordResult(latencyNanos);
                 endWithResponse(response);
