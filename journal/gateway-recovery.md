@@ -22,5 +22,5 @@ black-box check, with a new rule against 429 in the 2 s after a gateway's recove
 - An isolated gateway whose links had not timed out yet gave 14 `NO_CAPACITY` replies for "busy" replicas.
 
 So the rule also applies for 1 s after a pause of 1 s or more, and after 0.5 s without a message from the leader or any
-gateway. Shorter pauses do not count, or an overloaded gateway would pass its overload on. Non-critical requests are
-unchanged: they can wait for the links.
+gateway. Shorter pauses do not count, or an overloaded gateway would pass its overload on. Non-critical requests keep
+their reasons; [gateway-selection.md](gateway-selection.md) has how callers fail over on those.

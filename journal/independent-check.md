@@ -329,10 +329,10 @@ all killed, and SIGTERM during calls. It gave finding 30.
 
 | | Finding | State |
 |---|---|---|
-| 27 | For its first 0.5 s, an isolated gateway answers critical requests with 504 or 429, and the proxy passes that on: 8 of 3,927 in two isolations. The guarantees said that it never answers 429. 0.2.1 has the same threshold. | Behaviour unchanged; now in `docs/guarantees.md` |
-| 28 | Until its lease ends, the same gateway gives reserved standard and bulk models `DEADLINE`, `WORKER_LOST` and then `MODEL_LOADING` (26 through the proxy). It answers pings, so the proxy keeps using it. `Refusals.createRefusal` fails over only for critical models. | Behaviour unchanged; now in `docs/guarantees.md` |
-| 29 | The proxy uses a resumed gateway at once, whose limit on its backlog refuses models at a fifth of their quota: 5 requests after two pauses. | The limit is in `docs/quotas.md` |
-| 30 | Twelve concurrent calls with 40 MB each way gave 2 results, 3 `NO_CAPACITY` and 7 `DEADLINE`: the proxy reserves no buffer for a result, so it discards computed ones. | Behaviour unchanged; now in `docs/proxy.md` |
+| 27 | For its first 0.5 s, an isolated gateway answers critical requests with 504 or 429, and the proxy passes that on: 8 of 3,927 in two isolations. The guarantees said that it never answers 429. 0.2.1 has the same threshold. | Fixed (`gateway-selection.md`) |
+| 28 | Until its lease ends, the same gateway gives reserved standard and bulk models `DEADLINE`, `WORKER_LOST` and then `MODEL_LOADING` (26 through the proxy). It answers pings, so the proxy keeps using it. `Refusals.createRefusal` fails over only for critical models. | Fixed (`gateway-selection.md`) |
+| 29 | The proxy uses a resumed gateway at once, whose limit on its backlog refuses models at a fifth of their quota: 5 requests after two pauses. | Fixed (`gateway-selection.md`) |
+| 30 | Twelve concurrent calls with 40 MB each way gave 2 results, 3 `NO_CAPACITY` and 7 `DEADLINE`: the proxy reserves no buffer for a result, so it discards computed ones. | Fixed (`proxy.md`) |
 | 31 | One status sample lacked a reserved replica. It overlapped the scenario's own reset of that worker's link to the leader, which took 71 ms; a reconnected worker is not `live` until its first report, as in 0.2.1. No worker was lost, no reserved replica was loaded, and the model's requests had no failure. | An error of the check, which now exempts that worker alone for 100 ms after a reset. With a model's replicas removed from the 8 samples that overlapped resets, it reported all 8 |
 
 ### Review of the tests changed since 44d2798

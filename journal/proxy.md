@@ -9,7 +9,7 @@ HTTP/2 requests, so one code path serves gRPC, REST and the Java client.
 | Keep the whole body, then send it | A hedge needs it again. It is kept in pooled chunks of 64 KiB; only the model's name and `timeout` are read from it |
 | Learn a model's deadline, priority and fallback from its readiness reply, with the caller's key | The proxy holds no secret. Before gateways sent these, it assumed 10 s: hedges waited 250 ms, and the worst second's p99 was 281 ms |
 | Use a discovered gateway only after it has confirmed its cluster and id | An advertised loopback address can be anything where the proxy runs, even the proxy |
-| Move a caller's connection to the thread of its model's priority | A call then changes no thread, and the critical thread reads no bulk bodies. Not measured by itself |
+| Move a caller's connection to the thread of its model's priority | A call then changes no thread, and the critical thread reads no bulk bodies. At 3,000 calls/s it takes 173 to 204 µs of CPU per call, against 251 to 274 without (six alternating runs); the p99 is the same |
 | Relay each message of a gRPC call other than inference as a call of its own | Server reflection works without streams to a gateway |
 | Never retry an overload | Its callers may already do so |
 
@@ -32,16 +32,41 @@ proxy: it ended 4,500 to 7,100 calls itself in each run, because of the limit on
 scenario was not run again at this scale.
 
 That scenario's invoices, 420 MB/s through one proxy, also nearly fill the one thread that read, encrypted and sent them.
-`--bulk-threads` now take the last two steps. The invoices alone, with a quota that allows 91.7%, on saturated shared CPUs:
+`--bulk-threads` now take the last two steps. Runs on saturated CPUs were too noisy to show a gain. On nine CPUs of their own, a
+closed loop of 280 KB requests did, in three alternating runs:
 
-| Bulk threads | Busiest thread | Results | Share of the time in which the gateways waited for a CPU |
+| Bulk threads | Requests/s | MB/s | CPU per request, µs |
 |---|---|---|---|
-| 0 | 93, 89% | 82, 85% | Not recorded, 10% |
-| 2 | 72, 53%, not recorded | 54, 89, 47% | Not recorded, 27, 43% |
+| 0 | 1,769, 1,629, 1,685 | 456 to 495 | 518, 567, 568 |
+| 2 | 2,103, 2,140, 2,625 | 589 to 735 | 626, 634, 554 |
 
-The threads shorten the busiest one's work, but these runs are too noisy to show what that gains. In each but the best, 4 to 14
-requests got no reply in time, most likely because their bodies had not been read. A body that is incomplete at the
-deadline is now refused; that was tested, and not run under this load.
+In the saturated runs, 4 to 14 requests got no reply in time, most likely because their bodies had not been read. A body that
+is incomplete at the deadline is now refused, by a timer of its own; a sweep every 250 ms came too late for a receipt.
+
+### What the worst seconds consist of
+
+Two runs at scale 0.25 on 18 CPUs of a shared machine, with a temporary trace of every receipt above 48 ms. Neither had the CPUs
+that the goals assume, and both missed them by far; both gave every request one reply.
+
+- Pinned, the generator and three proxies get two CPUs. Receipts then waited up to 170 ms for their own upload.
+- Unpinned, 98.1% were in time. Of 11,000 slow receipts with one attempt, the largest part of the delay was at the gateway for
+  40%, in the model for 29%, in a queue for 28%, and in the proxy or on its connections for 3%. The misses cluster where CPUs
+  ran out: the loads after the worker faults, a gateway's resumption, its restart, and its reconnection to 100 workers.
+- A pause costs a receipt its age so far, 30 ms of detection, and a second execution: about 100 ms at worst.
+
+## Results that do not fit
+
+Twelve calls with 40 MB each way gave two results, because the proxy discarded those for which it had no buffer.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve the expected size of the result with the request | The first large result of a model is still lost |
+| Let results exceed the limit | Small requests with large results would exhaust a sidecar's memory, and lose every call |
+| **Withhold the stream's window, and let one result at a time exceed the limit** | The others wait at their gateways. The exception prevents a deadlock, since requests are released only after their results |
+
+The bound is the limit, plus one result for critical models and one for the others, plus the first window of 1 MiB for each call in progress.
+
+## Stock clients
 
 `benchmarks/proxy/run.py faults restart`, one run on the same machine, with four threads each of unmodified
 `tritonclient.grpc`, `tritonclient.http` and curl. A thread that waits sends nothing, so the losses are a lower bound.
@@ -59,8 +84,7 @@ On a machine at a load average of 60, the proxy gave 3 and 1 of them a `DEADLINE
 ## Cost
 
 `run.py cost` at 8dc33ad: a model without compute time, TLS to the gateways, HAProxy 2.6 on two threads. Three alternating
-runs of 4 s. The host withheld about a core on average. h2load sends each 10 ms of load as one burst, so most of the added
-latency is the wait within a burst. "Direct" goes to one gateway, and the others to four.
+runs of 4 s. The host withheld about a core on average. "Direct" goes to one gateway, and the others to four.
 
 | | Direct: p99, ms | Proxy: p99; CPU, µs | HAProxy: p99; CPU, µs |
 |---|---|---|---|
@@ -68,8 +92,22 @@ latency is the wait within a burst. "Direct" goes to one gateway, and the others
 | REST, 2 KiB, 3,000/s | 3.2, 4.4, 4.4 | 5.3, 6.1, 5.7; 87 to 92 | 5.7, 5.4, 6.3; 113 to 121 |
 | gRPC, 100 KB, 750/s | 3.9, 4.7, 4.1 | 6.6, 6.5, 6.4; 337 to 360 | 19.8, 21.6, 17.9; 753 to 797 |
 
-The medians of the p99 are 1.1, 1.3 and 2.4 ms above the direct ones, which misses the goal of 1 ms. HAProxy's gRPC figures
-include a handshake to each gateway for each new client connection. The proxy had 144 MiB resident (peak 165; HAProxy 26), and made 0.02% extra attempts.
+HAProxy's gRPC figures include a handshake to each gateway for each new client connection. The proxy had 144 MiB resident
+(peak 165; HAProxy 26), and made 0.02% extra attempts.
+
+That comparison was unfair. h2load sent each 10 ms of load as one burst, which the proxy's one thread took 3 ms to relay, while
+TLS handshakes staggered the direct connections. Each connection now has a phase of its own. The same loads for 3 s, on nine
+CPUs of a shared machine:
+
+| | Direct: p50; p99, ms | Proxy: p50; p99; CPU, µs | Difference of the median p99 |
+|---|---|---|---|
+| gRPC, 2 KiB | 0.8; 2.6, 3.0, 2.9 | 1.6; 4.1, 3.4, 3.0; 199 to 204 | 0.5 |
+| REST, 2 KiB | 0.7; 2.0, 2.6, 2.1 | 1.6; 3.3, 2.6, 3.8; 173 to 196 | 1.2 |
+| gRPC, 100 KB | 2.2; 3.9, 3.4, 3.1 | 2.9; 4.7, 4.3, 4.4; 480 to 503 | 1.0 |
+
+The code is no faster, and the runs differ by as much as the goal of 1 ms. Without bursts, nothing shares a system call, so
+the CPU time doubles. The profile is flat. For 2 KiB in bursts, the socket writes take 25% (half of it waking the receiver),
+epoll and reads 10%, and no Java method more than 2.1%. For 100 KB, the copies that could be avoided are about a tenth, or 40 µs.
 
 `run.py overload`, three runs on the busy machine: 200 receipts/s of 100 KB beside a flood of 4 MiB requests over their quota,
 through one process. Every receipt got a result. Their p99 was 56 to 79 ms alone and 59 to 68 ms beside the flood through the proxy, and
@@ -89,5 +127,12 @@ the cause was not found.
 
 At 10,000/s, near the one gateway's limit, grpc-java had the better p99 (4 to 15 ms against 33 ms to over the timeout); the cause was not found.
 The product keeps its own client: it takes a quarter less CPU, and grpc-java can neither relay REST nor ping within milliseconds.
-Two small senders remain, and were not timed. The load generator's reads frames, so it sees a second reply and shares no code with what it
-checks. The gateway's warm-up cannot use the client module, whose tests depend on the gateway.
+
+Two small senders remain. The load generator's was ported to the client's HTTP/2 handler, and sent 15,000 requests/s of 2 KiB
+with TLS, in three alternating runs on busy CPUs. It took 65, 52 and 55 µs per request, against 52, 61 and 39. Relative to the
+gateway's CPU time in the same run, which cancels the noise, that is 1.20, 1.39 and 1.30 against 0.97, 1.09 and 1.11. The
+generator must not get slower, so the port was dropped. The gateway's warm-up cannot use the client module, whose tests depend on the gateway.
+
+The two `BufferBudget`s, `RetryBudget`s and `JsonElements` share only their names. The gateway's budget is fair among models
+and connections, and its retries refill with time; the runtime reads JSON with Gson into native memory, and the gateway with
+Jackson into Netty's buffers.
