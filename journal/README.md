@@ -7,7 +7,7 @@ of its time; within a row, later entries replace earlier ones where they differ.
 |---|---|
 | Front end | [front end](gateway-front-end.md), [containment](gateway-containment.md), [CPU time](gateway-cpu.md), [warm-up](gateway-warm-up.md), [isolation](gateway-isolation.md), [tracing](request-tracing.md) |
 | Links | [node structure](node-structure.md), [subsets](gateway-subsets.md), [links](node-links.md) |
-| Routing | [dispatch](dispatch.md), [shared slots](shared-slots.md), [hedging](hedging.md), [stalls](stall-recovery.md), [slow replicas](slow-replicas.md), [each rule's gain](routing-heuristics.md), [sizing](reserve-sizing.md) |
+| Routing | [dispatch](dispatch.md), [shared slots](shared-slots.md), [hedging](hedging.md), [stalls](stall-recovery.md), [own pauses](pause-aware-clock.md), [slow replicas](slow-replicas.md), [each rule's gain](routing-heuristics.md), [sizing](reserve-sizing.md) |
 | Quotas | [aggregation](quota-aggregation.md), [partial loans](quota-partial-loans.md), [backlogs](quota-pause-backlog.md), [roles](quota-simplification.md) |
 | Bad gateways | [recovery](gateway-recovery.md), [slow gateways](slow-gateway.md), [Java client](java-client-failover.md), [its start](java-client-start.md), [selection](gateway-selection.md), [proxy](proxy.md) |
 | Workers | [CPU isolation](cpu-isolation.md), [footprint](model-process-footprint.md), [starts](start-permits.md), [surge CPU](surge-cpu.md), [fault stalls](fault-stalls.md), [preemption](preemption.md), [cancellation](cancellation.md), [memory](memory-limit.md) |

@@ -94,3 +94,21 @@ not marked, since a lean reserve needs shared slots; debt beyond what the quota 
 
 Refunding the token of a request whose body never arrives was rejected. The bucket refills while the token is out, is
 emptied, and the refund then admits `burst` + 1.
+
+## The remaining rules, one at a time
+
+I changed 15 rules of the new code singly; 8 changes failed no test. Those were measured on eleven of the accuracy experiments at round trips of 5 and 100 ms,
+and four of them also on 180 sequences of ten gateway faults.
+
+| Rule | Without it | With it | Now |
+|---|---|---|---|
+| A gateway too distant to wait prefetches | 61 points with 40 gateways at 100 ms | 2.9 | `QuotaAccuracyTest` |
+| A deficit that refills slowly is not noise | 0.88 points at rate 0.5 | 0.41 | `QuotaAccuracyTest` |
+| Loans change in steps of a sixteenth | 84 messages/s at twice the quota | 26 | `QuotaAccuracyTest` |
+| Token requests are spaced by the number of peers | 2,526 messages/s with 40 gateways | 1,918 | `QuotaAccuracyTest` |
+| One sample of the round trip is bounded | A pause of 600 ms makes the estimate 75 ms, by calculation; no experiment changed | 2.5 ms | `QuotaRoleTest`; kept for hosts that stall |
+| No hold while the pool is degraded | The same refusals; the later rows of the table above cover it | | Removed |
+| A new aggregate starts with the local demand | 6 refusals in the fault sequences, all with shares of 2.5 tokens | 10 | Removed |
+
+Two merges of thresholds failed. A backoff of `shortFraction` instead of `backoffFraction` cost 3.9 points with bursts at 30 ms, where the test allows 3.5. `minKeptTokens` in place of
+`noiseTokens` cost 1.07 points at rate 40 and burst 10, beyond the target.

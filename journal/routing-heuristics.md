@@ -6,8 +6,8 @@ Routing was one cycle of 24 classes with 136 constants, and several rules could 
 
 ## Structure
 
-`state` (thresholds, clocks, estimates), `health`, `selection` and `admission` are packages without a cycle. The largest cycle is the call's state machine: `Call`, `Attempt` and `ModelRoute`. What broke the
-old one: strategies see a `ReplicaCriteria` and a `SlotReport` instead of calls and attempts, and a link calls its attempts through an interface.
+`state` (thresholds, clocks, estimates), `health`, `selection` and `admission` are packages without a cycle. The largest cycle is the call's state machine: `Call`, `Attempt`, `ModelRoute` and `WorkerSession`. What broke the
+old one: strategies see a `ReplicaCriteria` and a `SlotReport` instead of calls and attempts.
 
 The idle-token and least-in-flight strategies had the worse p99 after a fault in every case of `dispatch.md`. Commit 44d2798 has both.
 
@@ -44,7 +44,7 @@ bursts of ten, log-normal service times, 16 gateways on a noisy network; scale 0
 | Probe from 1.25 service times at the latest | 99.65% in time beside stalls | Over 99.95% | `HedgingTest` |
 | A critical reply timeout is at most an eighth of the deadline | 99.947% | Over 99.95%; `hedging.md` has the larger gain on a noisy network | `HedgingTest` |
 | A margin on a probe's timeout where probes are frequent | 1,698 hedges if a probe takes 3 ms | Under 51 | `HedgingTest` |
-| Time for the transfer of large inputs; the pause-aware clock | A needless hedge each | None | `HedgingTest` |
+| Time for the transfer of large inputs; pause-aware timeouts | A needless hedge each | None | `HedgingTest` |
 
 ## Removed
 
@@ -55,22 +55,77 @@ bursts of ten, log-normal service times, 16 gateways on a noisy network; scale 0
 | Take idle replicas in turn under light load | No gain was ever isolated (`shared-slots.md`) |
 | Restart the overload interval after a gap in the arrivals | I could construct no case that it changes: a burst after a gap finds a shallow queue |
 | Hedge every attempt of a replica that fails a probe | Each attempt has its own probe |
-| A limit on waiting calls; a second timer for stalled loads; the extension of late timers | Covered by the limit on admitted calls, the leader's block and the pause-aware clock |
+| A limit on waiting calls; a second timer for stalled loads | Covered by the limit on admitted calls and the leader's block |
 
 Two variants for standard requests gained nothing and were not kept: forgetting a report of busy slots sooner, and asking for a start where one attempt is expected ahead. The small models'
 p99 was 27 ms either way. It is 40 ms if the busiest of them has ten replicas instead of 16, so that goal also depends on placement.
 
 I removed the sixteenth of slack and the estimate for late attempts too, because the four workloads showed nothing. Two new tests, with 16 slots per replica and with varying request sizes, brought both back. So "no gain" above means on these workloads only.
 
+## A second pass, on a noisy network
+
+The first pass had left small conditions and limits untested. I switched off 42 of them, one at a time; 20 failed no test. Most of those
+were then measured in virtual time on eleven single-model workloads near or beyond capacity, with round trips of 4 ms and one message in 100
+delayed by 10 ms on average. The figures are those of the new tests, seed 1.
+
+| Kept | Without it | With it | Test |
+|---|---|---|---|
+| A critical request stops searching after 24 refusals | 3.27 attempts at 90% load with 16 gateways | 2.83 | `NoisyNetworkTest` |
+| An attempt that expired too late for another is not repeated | 3.18 | 2.83 | `NoisyNetworkTest` |
+| A probe may take 25 ms before the leader is told | 27 reports of healthy workers in 10 s | 1 | `NoisyNetworkTest` |
+| One sample moves a mean by a bounded factor | 99.90% in time, 4 ms model with a 100 ms deadline | 99.96% | `NoisyNetworkTest` |
+| An overload lasts at least 250 ms | 99.80% | 99.96% | `NoisyNetworkTest` |
+| The wait at the gateway follows the response time | 623 fallbacks in a surge of 10 times the capacity | 239 | `NoisyNetworkTest` |
+| A shallow queue grows with the slots | 99.7% of the capacity with 16 slots | 100% | `NoisyNetworkTest` |
+| Only loads that add a quarter suspend the overload state | Median 3,205 ms beside one load at a time | 200 ms | `NoisyNetworkTest` |
+| Replicas with a reserve have a subset of their own | 39% served within the reserve, 20 gateways | Over 99% | `SubsetTest` |
+| The retry budget grows with the slots; and by 10/s | 32 of 100 lost attempts retried; a light model loses requests | 82; none | `HedgingTest` |
+| The only replica may be tried again after a failure | The request waits for its deadline | A result | `HedgingTest` |
+| At most six executions | 40 attempts when all workers are silent | 6 | `HedgingTest` |
+| A new measurement replaces a mean that refuses everything | Short timeouts stay refused after a stall | Served | `AdmissionTest` |
+| A model that has never loaded takes the pool's load time, up to 3 s | A request waits for a load that cannot fit | Refused at once | `AdmissionTest` |
+
+| Removed | Measured |
+|---|---|
+| A late start notice revives an overdue attempt | No figure changed |
+| The accepted wait doubles with each refusal while no queue is known | p99 within 3 ms. The general formula now covers that case |
+| A backlog must shrink by an eighth | No figure changed |
+| An overload lasts at least four executions | 99.64% instead of 99.79% served for a 600 ms model at 90% load, and no fallbacks instead of 0.04% |
+| A backoff of its own after `NOT_READY` | Not measured; no test changed. It is now the backoff after a full queue |
+
+In `core/slots`, 7 of 13 rules failed no test. `WorkerSlotsTest` now has five of them.
+
+| Rule | Without it | With it |
+|---|---|---|
+| Slot time is remembered for 200 ms | A model that had the worker to itself gets 1 start in 10 s beside a second | About 490 |
+| An equal replica preempts only when it is a quantum behind | 2,466 preemptions in 10 s | At most 200 |
+| A queue is limited in length; and in bytes | 99 attempts; 128 MiB | 32; 16 MiB |
+| One sample is at most four times the mean | One pause of 5 s makes a 10 ms model look like 634 ms | Under 15 ms |
+| A queue's second attempt gets the second free slot (`NoisyNetworkTest`) | 99.87% in time | 99.96% |
+| Other models' queues count in a replica's wait (**removed**) | Month-end with bursts of ten, eight seeds: receipt p99 65.0 ms, small models 88 ms. Bulk p95 beside an overloaded model: 1,081 ms | 64.2 and 93 ms; 1,046 ms |
+
+I noticed, and left, that a model at 90 to 95% load with bursts of 10 to 20 has 4% refused although its deadline has room: such backlogs last
+long enough to count as an overload.
+
 ## Size
 
-The aim was a fifth fewer lines and half the thresholds. Both were missed. Without the detector of slow gateways, which moved to `core/gateway`:
+The aim was a fifth fewer lines and half the thresholds. Both were missed. Lines are physical; code omits comments, imports and blank lines.
+Thresholds are named numeric constants, fields of the thresholds records, and inline numbers other than 0 and 1. The detector of slow
+gateways, which moved to `core/gateway`, is in no column.
 
-| | 0.2.1 | Now |
-|---|---|---|
-| Lines; without comments, imports and blank lines | 3,370; 2,482 | 4,050; 2,850 |
-| Named constants + inline numbers other than 0 and 1 | 48 + 57 | 59 (35 in `RoutingThresholds`) + 41 |
-| Largest class cycle | 24 | 3 |
+| | 0.2.1 | After the first pass | Now |
+|---|---|---|---|
+| `core/routing`: lines; code | 3,370; 2,482 | 4,049; 2,850 | 4,023; 2,843 |
+| Named + inline thresholds | 48 + 57 | 59 + 41 | 62 + 34 |
+| Of the named ones, in `RoutingThresholds` | 0 | 35 | 48 |
+| Largest class cycle | 24 | 3 | 4 |
+| `core/quota`: lines; code | 2,265; 1,710 | 2,187; 1,573 | 2,118; 1,516 |
+| Named + inline thresholds | 54 + 37 | 19 + 26 | 19 + 26 |
 
-The removals saved about 300 lines. Slow replicas, progress, overruns, the quarantine, the canary, traces and outcomes by digest added more, and the packages cost imports and accessors. I stopped because each remaining rule
-in the table above has a gain, and merging unrelated thresholds only because their values are close would make the count smaller and the code less clear.
+The first pass removed about 300 lines, and slow replicas, progress, overruns, the quarantine, the canary, traces and outcomes by digest added more.
+The second found that three quarters of the untested rules had a gain, and that the others were a line or two each. Documenting thresholds in the
+record took most of those lines back. A much smaller package would have to drop a feature or a measured gain. Deriving unrelated thresholds from
+one another because their values are close would make the count smaller and the code less clear.
+
+The tests' `VirtualPool` and `SimulatedGateway` and the gateway's warm-up construct `Router` themselves. That is one constructor call with a stub for
+the lease and the tokens. `GatewayCore` would need a simulated leader to grant a lease, and the simulator already runs that combination.

@@ -42,6 +42,6 @@ The third shows that a clean run of 200,000 seeds is evidence, not proof. Its fi
 ## The gateway core
 
 The simulator now runs `GatewayCore` instead of its own copy of the wiring. Its models fail, crash and stall, and its requests name versions, upload slowly, are cancelled or never end. That raised its line coverage of
-`core/routing` from 82% to 96.9% (JaCoCo, 1,200 seeds). The pause-aware clock ticks every millisecond, so a gateway starts it only with its first timeout of a worker, and runs without workers do not pay for it.
+`core/routing` from 82% to 96.9% (JaCoCo, 1,200 seeds).
 
 At f9f4120, two of 100,000 seeds crashed the planner's prefetching on a halted canary. At 85e4e8f, 100,000 seeds had no violation.

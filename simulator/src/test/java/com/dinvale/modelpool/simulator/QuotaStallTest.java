@@ -25,12 +25,12 @@ class QuotaStallTest {
 
     @Test
     void loansOfCompetingAggregatorsEndWhileTheyStayCutOffFromEachOther() {
-        assertThat(LongStream.range(0, 60).filter(QuotaStallTest::keepsLoansOfRivals))
+        assertThat(LongStream.range(0, 60).filter(QuotaStallTest::keepsCompetingLoans))
                 .as("seeds with an aggregator")
                 .isEmpty();
     }
 
-    private static boolean keepsLoansOfRivals(long seed) {
+    private static boolean keepsCompetingLoans(long seed) {
         World world = new World(seed, PlantedBug.NONE, null);
         world.startGateways(4, 300_000);
         world.network.reordering = true;

@@ -12,9 +12,6 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
  * rates, bursts and the variance of small counts.
  */
 final class DemandMeter {
-    /** Poisson traffic has a gap of this many mean intervals about once in 20,000 requests. */
-    private static final double MAX_GAP_INTERVAL_COUNT = 10;
-
     private double decayPerNano;
     private double level;
     private long updatedNanos;
@@ -34,7 +31,7 @@ final class DemandMeter {
 
     /** Whether the time since the last request is too long for the rate that the level implies. */
     boolean hasBurstEnded(long nowNanos) {
-        return (nowNanos - lastRequestNanos) * decayPerNano * getLevel(nowNanos) > MAX_GAP_INTERVAL_COUNT;
+        return (nowNanos - lastRequestNanos) * decayPerNano * getLevel(nowNanos) > THRESHOLDS.maxGapIntervals();
     }
 
     /** A time before the last update stands for that update. */

@@ -62,7 +62,7 @@ final class PeerGroup {
         return new CoalescingTimer(clock, () -> task.accept(shareExpirer.getAsLong()));
     }
 
-    /** Whether a part of the quotas is, or lately was, out of this gateway's reach. */
+    /** Whether a part of the quotas is unreachable from this gateway, or was within twice {@code recoveryNanos}. */
     boolean isDegraded(long nowNanos) {
         return nowNanos < degradedUntilNanos;
     }

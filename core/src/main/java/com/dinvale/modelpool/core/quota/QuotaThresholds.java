@@ -16,6 +16,7 @@ package com.dinvale.modelpool.core.quota;
  * @param shortFraction a bucket that lacks this fraction of its capacity needs more shares, or has no token to spare
  * @param noiseTokens Poisson traffic far below the rate often takes this many tokens in a row
  * @param minKeptTokens a smaller bucket overflows by chance even in an overload, so it is lent whole
+ * @param maxGapIntervals a gap of this many mean intervals ends a burst; Poisson traffic has one in 20,000 requests
  * @param headroomFactor covers the clients of a failed gateway, which move to the others
  * @param backoffFraction of {@code burst / rate}: how long a refused gateway refuses without asking again
  */
@@ -32,6 +33,7 @@ record QuotaThresholds(
         double shortFraction,
         double noiseTokens,
         double minKeptTokens,
+        double maxGapIntervals,
         double headroomFactor,
         double backoffFraction) {
     private static final long MILLISECOND = 1_000_000;
@@ -52,6 +54,7 @@ record QuotaThresholds(
             /* shortFraction= */ 0.25,
             /* noiseTokens= */ 5,
             /* minKeptTokens= */ 8,
+            /* maxGapIntervals= */ 10,
             /* headroomFactor= */ 1.5,
             /* backoffFraction= */ 0.125);
 

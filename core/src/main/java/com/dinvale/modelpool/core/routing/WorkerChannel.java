@@ -9,6 +9,6 @@ public interface WorkerChannel<P> {
     /** {@code payload} stays the router's, and is valid only during this call. */
     void send(GatewayMessage message, P payload);
 
-    /** The router has given up on this link and has already discarded its state. The owner should dial again. */
+    /** The router has declared this link dead and has already discarded its state. The owner should dial again. */
     void close();
 }

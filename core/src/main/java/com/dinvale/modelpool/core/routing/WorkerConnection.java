@@ -111,7 +111,7 @@ public final class WorkerConnection<P> {
      * Returns {@code received} with the names, digests and signatures that the gateway already holds. Thousands of tables
      * arrive in a surge, and a young collection copies what each one retains (journal/gateway-subsets.md).
      */
-    private ReplicaTable deduplicateTable(ReplicaTable received) {
+    ReplicaTable deduplicateTable(ReplicaTable received) {
         ReplicaTable.Builder result = received.toBuilder().setWorkerId(workerId).clearReplicas();
         for (ReplicaStatus status : received.getReplicasList()) {
             ReplicaStatus.Builder shared = status.toBuilder();

@@ -10,6 +10,8 @@ import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -373,6 +375,22 @@ class AdmissionTest {
         // This replica reports a load of 2 s.
         addReplicas(1, 20);
         assertThat(pool.sendRequest(0, "unloaded").getStatus()).isEqualTo("MODEL_LOADING");
+    }
+
+    @Test
+    void slowLoadOfALargeModelDoesNotRefuseAModelThatHasNeverLoaded() {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        pool.addModel("unloaded", Priority.STANDARD, 6000);
+        VirtualPool.Worker worker = pool.addWorker(1);
+        worker.table.addReplicas(ReplicaStatus.newBuilder()
+                .setModel("model")
+                .setDigest(DIGEST)
+                .setState(ReplicaState.READY)
+                .setLoadNanos(20 * SECOND));
+        worker.publishTable();
+        pool.clock.advanceBy(MILLISECOND);
+
+        assertThat(pool.sendRequest(0, "unloaded").getStatus()).isEqualTo("NONE");
     }
 
     @Test

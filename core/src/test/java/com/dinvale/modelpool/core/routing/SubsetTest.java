@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,19 @@ class SubsetTest {
         pool.clock.advanceBy(5 * SECOND);
 
         assertThat(worker.relayedPolicies).hasSizeBetween(1, 3);
+    }
+
+    @Test
+    void tablesOfAllWorkersShareTheirStrings() throws Exception {
+        pool.addModel("model", Priority.STANDARD, 1000);
+        VirtualPool.Worker worker = pool.addWorker(1);
+        worker.addReplica("model", 0, 0, () -> MILLISECOND);
+        ReplicaTable received = ReplicaTable.parseFrom(worker.table.build().toByteArray());
+
+        ReplicaTable retained = worker.links.getFirst().connection.deduplicateTable(received);
+
+        assertThat(retained).isEqualTo(received);
+        assertThat(retained.getReplicas(0).getDigest()).isSameAs(VirtualPool.DIGEST);
     }
 
     @Test
