@@ -106,7 +106,7 @@ CPUs of a shared machine:
 | gRPC, 100 KB | 2.2; 3.9, 3.4, 3.1 | 2.9; 4.7, 4.3, 4.4; 480 to 503 | 1.0 |
 
 The code is no faster, and the runs differ by as much as the goal of 1 ms. Without bursts, nothing shares a system call, so
-the CPU time doubles. The profile is flat. For 2 KiB in bursts, the socket writes take 25% (half of it waking the receiver),
+the CPU time doubles. The profile is flat. For 2 KiB in bursts, the socket writes take 30% (13% is waking the receiver),
 epoll and reads 10%, and no Java method more than 2.1%. For 100 KB, the copies that could be avoided are about a tenth, or 40 µs.
 
 `run.py overload`, three runs on the busy machine: 200 receipts/s of 100 KB beside a flood of 4 MiB requests over their quota,
