@@ -67,7 +67,10 @@ up to 4 s. A resumed one refused requests within their quota.
 A gateway is degraded while it is impaired ([gateway-recovery.md](gateway-recovery.md)), hears no peer, or has found two
 different workers silent without a message from any in between. The last takes one request: under 90 ms in the simulator. A
 failure at the deadline comes too late, so a caller with an overdue call asks the gateway for its directory, which has the same
-flag. A gateway that was silent or disconnected at a poll counts as degraded until it has answered one.
+flag. A gateway that was disconnected at a poll, or silent for 250 ms, counts as degraded until it has answered one.
+
+The first version avoided any number of degraded gateways. After an outage of the caller's own network, the first of 40 to
+answer a poll would have got every call. The flag is now ignored unless a third of the gateways lack it.
 
 ## Duplicates
 

@@ -320,6 +320,20 @@ class ProxyTest {
     }
 
     @Test
+    void spreadsItsCallsWhenNearlyEveryGatewayIsDegraded() {
+        try (FakeGateway third = new FakeGateway();
+                FakeGateway fourth = new FakeGateway()) {
+            for (FakeGateway gateway : List.of(second, third, fourth)) {
+                gateway.directory =
+                        gateway.directory.toBuilder().setDegraded(true).build();
+            }
+            startProxy(first, second, third, fourth);
+            IntStream.range(0, 100).forEach(index -> infer("bulk", "{}"));
+            assertThat(first.arrivals).hasSizeLessThan(80);
+        }
+    }
+
+    @Test
     void hedgesASingleCallWhoseGatewayTurnsOutToBeDegraded() {
         first.deadlineMillis = 8000;
         second.deadlineMillis = 8000;

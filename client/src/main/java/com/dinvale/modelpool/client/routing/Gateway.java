@@ -72,6 +72,11 @@ final class Gateway {
         return small.connection.isSilent() || large.connection.isSilent();
     }
 
+    /** Whether it has no connection, or has been silent for longer than a network's usual delays. */
+    boolean isAbsent() {
+        return findConnection(0) == null || small.connection.getSilenceNanos() >= Thresholds.DEFAULT.maxSilenceNanos();
+    }
+
     boolean isReady() {
         return ready && findConnection(0) != null;
     }

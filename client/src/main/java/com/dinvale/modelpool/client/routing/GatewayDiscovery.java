@@ -88,7 +88,7 @@ final class GatewayDiscovery {
                 member.cancelPoll.run();
                 member.cancelPoll = null;
             }
-            if (!onlyNew && (member.gateway.findConnection(0) == null || member.gateway.isSilent())) {
+            if (!onlyNew && member.gateway.isAbsent()) {
                 // On its return it has a backlog or lacks links, so it gets calls only after it has answered a poll.
                 member.gateway.setDegraded(true);
             }

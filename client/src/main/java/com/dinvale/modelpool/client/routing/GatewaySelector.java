@@ -81,12 +81,28 @@ final class GatewaySelector {
         if (gateway.isRefusing(nowNanos)) {
             return Condition.REFUSING;
         }
-        if (gateway.isDegraded(nowNanos)) {
+        if (isAvoidedAsDegraded(gateway, nowNanos)) {
             return Condition.DEGRADED;
         }
         return gateway.isSilent() || detector.isAvoided(gateway.getAddress(), nowNanos)
                 ? Condition.SLOW
                 : Condition.HEALTHY;
+    }
+
+    /** False if so few ready gateways are not degraded that the calls of the others would overload them. */
+    boolean isAvoidedAsDegraded(Gateway gateway, long nowNanos) {
+        if (!gateway.isDegraded(nowNanos)) {
+            return false;
+        }
+        int readyCount = 0;
+        int intactCount = 0;
+        for (Gateway other : gateways) {
+            if (other.isReady()) {
+                readyCount++;
+                intactCount += other.isDegraded(nowNanos) ? 0 : 1;
+            }
+        }
+        return intactCount * Thresholds.DEFAULT.maxLoadFactor() >= readyCount;
     }
 
     boolean isConnecting() {

@@ -214,10 +214,12 @@ final class RoutedCall {
     }
 
     private boolean mayFailOver(Selection selection, Failure failure) {
-        // When every gateway is degraded, the cause is in the pool, and a failover would only add to its load.
-        boolean better =
-                selection.condition().isBetterThan(failure.degraded() ? Condition.DEGRADED : Condition.REFUSING);
-        if (failure.degraded() && (!better || getRemainingNanos() < model.latencies.getMeanNanos())) {
+        boolean better = selection.condition().isBetterThan(Condition.REFUSING);
+        // If the other gateway is degraded too, the cause is in the pool, and a failover would only add to its load.
+        if (failure.degraded()
+                && (!better
+                        || selection.gateway().isDegraded(System.nanoTime())
+                        || getRemainingNanos() < model.latencies.getMeanNanos())) {
             return false;
         }
         // A refusal by one gateway executed nothing and costs the pool nothing, so passing it on needs no budget.
@@ -326,7 +328,7 @@ final class RoutedCall {
             if (ageNanos < limitNanos || !(overdue || ageNanos > getTimeoutNanos() / 2)) {
                 return Condition.HEALTHY;
             }
-            if (gateway.isDegraded(nowNanos)) {
+            if (context.selector().isAvoidedAsDegraded(gateway, nowNanos)) {
                 return Condition.DEGRADED;
             }
             if (ageNanos >= nextPollAgeNanos) {

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param silenceDivisor between those two, a call is hedged after its timeout divided by this, so that a short pause
  *     does not duplicate bulk requests
  * @param pollPeriodNanos how often each gateway is asked for its state; its word that it is degraded holds twice as long
+ * @param maxLoadFactor degraded gateways are avoided only while that multiplies the load of the others by at most this
  * @param closeAfterNanos the silence after which a connection is replaced, because TCP may be in a long backoff
  * @param maxAttempts the most attempts of one call
  * @param minUnitNanos the least latency difference that counts as one unit of evidence for slowness; half of it is
@@ -34,6 +35,7 @@ record Thresholds(
         long maxSilenceNanos,
         int silenceDivisor,
         long pollPeriodNanos,
+        int maxLoadFactor,
         long closeAfterNanos,
         int maxAttempts,
         long minUnitNanos,
@@ -52,6 +54,7 @@ record Thresholds(
             /* maxSilenceNanos= */ Duration.ofMillis(250).toNanos(),
             /* silenceDivisor= */ 8,
             /* pollPeriodNanos= */ Duration.ofSeconds(1).toNanos(),
+            /* maxLoadFactor= */ 3,
             /* closeAfterNanos= */ Duration.ofSeconds(3).toNanos(),
             /* maxAttempts= */ 4,
             /* minUnitNanos= */ Duration.ofMillis(6).toNanos(),
