@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the peers of one fetch from the workers that have or fetch its artifact. */
 final class SourceSelector {
     private static final int SPARE_PEERS = 2;
-    /** So many fill the link of the store even if some are slow: journal/swarm-throughput.md. */
-    private static final int MAX_STORE_READERS = 4;
-    /** With more members for each seed or reader, a swarm gets another reader. A small one reads the store once. */
-    private static final int MEMBERS_PER_ORIGIN = 5;
+    /** A reader brings in about half of what its link carries, and may be slow: journal/swarm-throughput.md. */
+    private static final int MAX_STORE_READERS = 8;
+    /** With more members for each reader, a swarm gets another one. A small swarm thus reads the store only once. */
+    private static final int MEMBERS_PER_READER = 5;
+    /** A seed counts for less, because it usually serves the model whose demand has caused the fetches. */
+    private static final int MEMBERS_PER_SEED = 2;
 
     // Costs in forwarding hops. A second upload halves the rate of two whole chains, so only a very long chain
     // branches.
@@ -106,10 +108,12 @@ final class SourceSelector {
         if (fetch.storeFailed || fetch.worker.isProtected()) {
             return listSpareSeeds().isEmpty() && readers.isEmpty();
         }
-        long readerCount = readers.stream().filter(peer -> !peer.isProtected()).count();
+        int readerCount =
+                (int) readers.stream().filter(peer -> !peer.isProtected()).count();
         return readers.size() < MAX_STORE_READERS
                 && fetchers.size()
-                        >= MEMBERS_PER_ORIGIN * (readerCount + listSpareSeeds().size());
+                        >= MEMBERS_PER_READER * readerCount
+                                + MEMBERS_PER_SEED * listSpareSeeds().size();
     }
 
     /** Returns the seeds that may upload. A protected one does only for a critical fetch, or if the store has failed. */

@@ -79,10 +79,10 @@ class TrackerTest {
     }
 
     @Test
-    void swarmHasFourStoreReadersAndEvenUploads() {
+    void swarmHasEightStoreReadersAndEvenUploads() {
         startFetches(TransferScheme.SWARM, 0, 300);
         assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
-                .hasSize(4)
+                .hasSize(8)
                 .allMatch(reply -> reply.getPeersCount() == 4);
         List<String> uploaders = listUploaders();
         assertThat(replies.keySet())
@@ -92,7 +92,7 @@ class TrackerTest {
     @Test
     void protectedWorkersAreLeavesWithFourSourcesAndNoUploads() {
         startFetches(TransferScheme.SWARM, 40, 100);
-        List<String> ids = startProtectedFetches(140, createRequest(TransferScheme.SWARM));
+        List<String> ids = startProtectedFetches(136, createRequest(TransferScheme.SWARM));
         IntStream.range(0, 100)
                 .forEach(index -> requestSources(addWorker("late-" + index), createRequest(TransferScheme.SWARM)));
 
@@ -194,7 +194,7 @@ class TrackerTest {
             }
             assertThat(ids).allMatch(id -> reachesOrigin(id, new HashSet<>()));
             assertThat(replies.values().stream().filter(TrackerReply::getStorePermitted))
-                    .hasSizeLessThanOrEqualTo(scheme == TransferScheme.SWARM ? 4 : 1);
+                    .hasSizeLessThanOrEqualTo(scheme == TransferScheme.SWARM ? 8 : 1);
         }
     }
 
@@ -204,7 +204,7 @@ class TrackerTest {
         startFetches(TransferScheme.SWARM, 0, 30);
         assertThat(replies.keySet())
                 .filteredOn(id -> replies.get(id).getStorePermitted())
-                .containsExactly("worker-0", "worker-10", "worker-15", "worker-5");
+                .containsExactly("worker-0", "worker-10", "worker-15", "worker-20", "worker-25", "worker-5");
         assertThat(listUploaders()).noneMatch(id -> id.startsWith("protected"));
 
         requestSources("worker-0", createRequest(TransferScheme.SWARM).setStoreFailed(true));
@@ -214,7 +214,7 @@ class TrackerTest {
 
     @Test
     void storeJoinsTheSeedsOfASwarmThatOutgrowsThemAndItsReadersServeNoLeaf() {
-        startFetches(TransferScheme.SWARM, 2, 10);
+        startFetches(TransferScheme.SWARM, 5, 10);
         assertThat(replies.values()).noneMatch(TrackerReply::getStorePermitted);
 
         IntStream.range(10, 40)
@@ -222,7 +222,7 @@ class TrackerTest {
         List<String> readers = replies.keySet().stream()
                 .filter(id -> replies.get(id).getStorePermitted())
                 .toList();
-        assertThat(readers).hasSize(4);
+        assertThat(readers).hasSize(6);
         assertThat(startProtectedFetches(30, createRequest(TransferScheme.SWARM)))
                 .flatMap(id -> replies.get(id).getPeersList())
                 .doesNotContainAnyElementsOf(readers);
