@@ -127,6 +127,8 @@ waited for a CPU 10 to 17% of the time; B's stayed at 44 ms.
 
 ## Prefetches
 
+This pause has since been removed ([swarm-throughput.md](swarm-throughput.md#prefetches)).
+
 A fixed rate fits one network only, and a CPU share does not protect a slow link. A prefetch therefore keeps one request in flight, and pauses for twice the time that it took. On the hosts above,
 512 MiB took 49 s, from seeds that were protected. When a load joins, the fetch keeps its chunks and asks for new sources, which learn its priority from the new subscription.
 Passing the priority upstream would have turned a whole swarm of prefetches into full-speed transfers for one load. Prefetches and loads form separate swarms instead.
