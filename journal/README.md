@@ -12,7 +12,7 @@ of its time; within a row, later entries replace earlier ones where they differ.
 | Bad gateways | [recovery](gateway-recovery.md), [slow gateways](slow-gateway.md), [Java client](java-client-failover.md), [its start](java-client-start.md), [selection](gateway-selection.md), [proxy](proxy.md) |
 | Workers | [CPU isolation](cpu-isolation.md), [footprint](model-process-footprint.md), [starts](start-permits.md), [surge CPU](surge-cpu.md), [fault stalls](fault-stalls.md), [preemption](preemption.md), [cancellation](cancellation.md), [memory](memory-limit.md) |
 | Runtimes | [ONNX](onnx-runtime.md), [programs](process-runtime.md), [real models](real-models.md) |
-| Artifacts | [transfer](artifact-transfer.md), [pacing](transfer-pacing.md), [leaves](swarm-leaves.md), [huge pages](huge-pages.md), [cold loads](cold-load-gains.md), [images](artifact-image.md) |
+| Artifacts | [transfer](artifact-transfer.md), [pacing](transfer-pacing.md), [leaves](swarm-leaves.md), [swarm throughput](swarm-throughput.md), [huge pages](huge-pages.md), [cold loads](cold-load-gains.md), [images](artifact-image.md) |
 | Placement | [prior art](prior-art.md), [packing](placement-packing.md), [demand](placement-demand.md), [long tail](placement-long-tail.md), [recovery](placement-recovery.md), [rollouts](placement-rollouts.md), [prefetching](prefetch.md), [load budget](load-budget.md), [structure](placement-structure.md) |
 | Control plane | [lease](approval-lease.md), [controller recovery](controller-recovery.md), [admin safety](admin-safety.md), [admin latency](admin-latency.md), [policy distribution](policy-distribution.md), [worker directory](worker-directory.md) |
 | Checks | [simulator](simulator.md), [independent check](independent-check.md), [controller faults](controller-random-faults.md), [power loss](power-loss.md), [soak](soak.md) |
