@@ -77,3 +77,14 @@ Gson copies a value to the heap, and an exhausted heap ends the supervisor with 
 One run of `process_overhead.py` at 4e4138b, on eight CPUs. The pool added 0.94 ms to the first requests of 1 KB, and 0.47 to 0.61 ms
 to later ones. It added 1.25, 1.09 and 1.31 ms at 130 KB, and 3.7, 0.0 and 3.2 ms at 810 KB, where the direct call itself varied
 by 4 ms. So the goal of 1 ms holds for small inputs only.
+
+## The worker's keys
+
+A program ran with the worker's user, so a path traversal in it could return the worker's TLS key. The supervisor's main thread now enters a
+Landlock domain before it starts the program. Only reading files is restricted, so that programs which use the host's interpreters and data keep working.
+
+- Landlock has no rule that denies. There is one that allows for each sibling along the path to a key, so a file that is created later in one of those
+  directories is unreadable. That also covers a rotated key. It broke one test, whose pipe lay there.
+- The socket's path through `/proc/PID/cwd` stopped working, because the process's first thread is outside the domain. It now names the restricted thread.
+- I expected the domain to hide `/proc/PID/environ` of the worker. Root still reads it.
+- A hostile program could trace the restricted thread or change the installation. Stopping that needs another user.
