@@ -5,6 +5,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -267,6 +268,10 @@ final class ClientConnection implements Executor {
     }
 
     void finishRead() {
+        if (uploadRead && channel.isOpen()) {
+            // A sender with BBR would take a delayed ACK for a slow link, and pace a later body over 100 ms.
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+        }
         moveIfNeeded();
         if (refusalRead || uploadRead) {
             boolean upload = !refusalRead;
