@@ -201,6 +201,32 @@ no write was pending. It now moves at its second call. CPU µs per request in tu
 REST is level with 0.2.1, and gRPC still costs 10 to 20% more. Its profile is flat, and a result now carries its trace.
 With TLS, where the runs start after the move, a result at 2,500/s cost 80 to 120 µs against 100 to 112.
 
+Beside a flood of small refusals, the critical model's p50 rose and its p99 fell. Two CPUs, busy, four alternating runs, ms:
+
+| 500 critical requests/s beside | Floods on bulk loops (3f813fa) | On the routing loop (7a4fe86) |
+|---|---|---|
+| gRPC refusals, 64 connections | p50 1.8 to 3.3, p99 18 to 35; 202,000 to 248,000 refusals/s | p50 4.0 to 5.4, p99 10 to 17; 142,000 to 222,000 |
+| REST refusals, 1,024 connections | p50 1.5 to 1.8, p99 24 to 47; 48,000 to 75,000 | p50 2.2 to 2.5, p99 12 to 21; 33,000 to 48,000 |
+
+The cost is that a flood uses one CPU where it used two.
+
+## Single late receipts
+
+Over REST, about one receipt in 2,000 took 80 to 200 ms while its neighbours took 33, and one missed its deadline. I suspected large JSON
+bodies, but 6.6 MB took 50 ms, and the late ones had 20 to 800 KB. Two in the access log had spent the time before their only attempt or in its transfer.
+The machine's congestion control is BBR, and with Reno there were none. My explanation is that the last ACK of a body is delayed until
+the reply, and that BBR takes this for a slow link and paces a later body accordingly; I took no packet trace. The gateway now sets
+`TCP_QUICKACK` after each read of a body above 32 KiB.
+
+| 350 receipts/s, TLS, MTU 1,500, busy; a row's runs at the same time | Isolated receipts above 80 ms |
+|---|---|
+| BBR; Reno | 17 of 20,900; 0 |
+| BBR; `TCP_QUICKACK` for large bodies; for every read (a much busier machine) | 6 of 12,600; 2 of 10,300, both 82 ms; 0 of 11,800 |
+| BBR; `TCP_QUICKACK` for large bodies (e07c0b6) | 25 of 20,900; 0. The p99.9 was 94 and 51 ms |
+
+Setting it for every read would add a system call and a packet to each 2 KiB request. Connections with only bodies of 6 to 32 KiB were not
+measured. No test covers the option, because its effect shows only in timing.
+
 ## Traps
 
 - A promise belongs to the loop that created it, so a connection moves only when it has no write pending. A channel that

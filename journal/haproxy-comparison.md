@@ -74,3 +74,25 @@ Three results that looked like the gateway's were the synthetic model's SHA-256.
 | 2,600 to 3,300 relays/s on four CPUs | Replicas below 32 MiB have no C2, and took 2.2 ms per 200 KB | The comparisons give them 64 MiB | 0.3 ms |
 | 22 invoices/s of a quota of 40 | The same at 1/256 of the size: 45 ms per invoice, on CPUs shared with receipts | `run.py` uses 1/16 | 40/s |
 | A new pool took 2 s for its first 16 requests of 4 MiB | The slots took 9.5 s of CPU time, the gateway's I/O 0.4 s. They hashed in profiled code, and contended for its counters | The replica's warm-up compiles the intrinsic | 0.17 s in the slots |
+
+## Release 0.3.0
+
+At 7a4fe86, on 9 or 18 CPUs of the same machine while the others were busy. `relay.py` now waits until the compilers are idle, and
+has 8 workers and 96 requests in flight: 6 workers' links loaded four I/O threads unevenly (5,850 and 7,420/s).
+
+| | modelpool | HAProxy | Goal |
+|---|---|---|---|
+| 200 KB requests/s on one CPU, gRPC | 3,523; 3,176 | 2,341; 1,754 | HAProxy's |
+| The same, REST | 3,553; 3,556 | 2,387; 2,196 | |
+| On four CPUs, of which 3.5 were busy, gRPC (the second run at e07c0b6) | 7,980; 7,041 | | Three times HAProxy's one |
+| The same, REST | 8,338; 8,635 | | |
+| Receipt wait above compute, p50 and p99, ms | 3.3, 9.4 | 5.9, 35.1 | Half of HAProxy's |
+| Receipts in time in that run, % | 99.996 | 99.72 | |
+| Refusal of 4 MB, p99, gRPC, ms | 4.5 (before 7a4fe86); 5.3; 4.6 | | 10 |
+| The same, REST | **11.0** (before 7a4fe86); 9.9; **10.2** | | 10 |
+
+- HAProxy was slower than on a quiet machine (2,450 to 2,700/s), so the gateway's four CPUs are 2.6 to 3.2 times that figure. HAProxy's own four reach 8,400 to 9,300.
+- The wait is one run each of `month-end-production --scale 0.1` over REST, with two CPUs for each of four entry points. The earlier
+  29 ms had one CPU each, slow hashing and an earlier front end; these were not measured apart.
+- A refused REST body is still sent and decrypted. In those runs the generator's own lag had a p99 of 3.2 to 4.0 ms, and it
+  and the gateway each waited for a CPU 6 to 9% of the time. The refusal's p50 is 1 ms.
