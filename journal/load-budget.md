@@ -9,7 +9,7 @@ Six throttles limited loads: two in the queue of assignments, the cold-start per
 
 ## Design
 
-What loads compete for on a machine is the CPU time of a process start. A worker reports when the process has started, and the leader admits one start, or eight prefetches, per CPU, in the order of planning.
+What loads compete for on a machine is the CPU time of a process start. A worker reports when the process has started, and the leader admits two starts, or eight prefetches, per CPU, in the order of planning.
 A load counts only those of its own rank or higher (critical, normal, standby, prefetch). Workers with different CPU sets are different machines.
 
 | Rejected, on paper | Why |
@@ -37,6 +37,26 @@ waited behind every single request for its other ten replicas. Now a model passe
 The scenario now takes about 3,700 loads, where it took 2,780; I did not find which of the removed heuristics or new rules accounts for that.
 
 A prefetch first counted as a whole start. In the dense tier, 400 workers then prefetched only 15 to 28 MiB/s, and 2.1 to 3.3 GiB were pending when the warm-up ended.
-Eight per CPU follows from that by arithmetic (about 5 GiB in 40 s), not from a run.
+With eight per CPU, 400 workers prefetch 4 to 6 GiB in 45 to 61 s, which ends within the warm-up; with 6 cores stolen it did not.
 
-The budget has not been compared with the start permits on 400 real processes.
+## On 400 processes
+
+Dense `month-end` on an otherwise idle 32-core machine, with 19 CPUs for the workers; seed 1, one run each, cut off at 34 s and under `perf record`.
+The first row is from `dense-release-0.3.md`. Two starts per CPU were tried with `-XX:ActiveProcessorCount=38`.
+
+| | Invoices/s, seconds 23 to 26 (goal 4,770) | Ramp, s | Loads begun per second |
+|---|---|---|---|
+| The workers' file locks of 44d2798, three seeds | 5,197 to 5,222 | 8 to 9 | All at once |
+| One start per CPU (1 to 5 cores stolen; 4,791 to 4,897 in three earlier quiet runs) | 4,758 | 11 | 53 |
+| **Two per CPU** | 5,215 | 7 | 88 |
+| Two per CPU, with TLS | 5,058 | 9 | 66 |
+
+A start costs only about 100 ms of CPU time, but holds its part of the budget from the assignment to the report: also while the evicted process exits,
+and until the next round. The workers' CPUs were saturated with either limit, so starts mainly gained a larger share of them. 44d2798 had another advantage:
+a load's `load_ms` ran while its process still waited for a lock.
+
+After 100 workers had been killed, transfers took 1 to 3 cores for two seconds, when starts needed them: a prefetch waited for process starts, but not for the loads that follow.
+Now a machine begins no prefetch while a replica other than a standby loads, for at most 10 s per load. From 1 s after the kill, the surviving workers' transfers then took no
+measurable time (one profile). Its gain in invoices was not measured by itself.
+
+The start permits of workers remain (`start-permits.md`). They limit processes that no leader knows yet, and no load.

@@ -105,3 +105,48 @@ at nice 0 like the compilers, so a compiler waited behind them while it held a l
 
 The rest remains because even threads at -10 waited up to 147 ms for a CPU, which was not traced further. The host's stolen time varied between these runs, so the last column is only
 indicative. Workers with one CPU per slot are unchanged: their compilers share the shared slots with nobody else's transfers.
+
+## The storms of release 0.3.0
+
+`restart-storm` had fallen to 4,364 invoices/s in its first window (goal 4,950). The window needs about 57 of the 100 workers to have their assignment 6.4 s after the
+kill. Serving takes 8 of the workers' 19 CPUs, so a worker may cost about 0.9 s in all, its first replica included, and the starts must finish in order.
+
+I expected a start to have become dearer. It had not. The loop's cost per request had, by a quarter (5,349 against 4,259 samples on 12 workers, side by side), in a flat profile whose one new item is preemption.
+
+| CPU time until the worker listens, ms; medians of 7, alternating, on a shared machine | Plaintext | TLS |
+|---|---|---|
+| 44d2798 | 925 | 1,875 |
+| 34a3302 | 831 | 1,668 |
+| Training with TLS, a JKS key store, unpacked native libraries, no AWS jars without S3, no `BigDecimal` | 831 (775 against 817 in another series) | 1,098 |
+| Also 4 warm-up attempts instead of 400, and no compilation of class generation and jar parsing (**chosen**) | 713 | 1,058 |
+
+The changes of one row were not measured separately. Netty passes the key through a PKCS12 store for each of four contexts, which ran PBKDF2 eight times: 135 ms and its compilation.
+The cache also lacked 1,000 classes of TLS; a plaintext worker now links them too, which may be why its first row gained nothing. What remains is 160 ms before `main`,
+140 ms in picocli, 45 ms for the first native call, and with TLS about 100 ms for checking the key against the certificate.
+
+The permit was acquired in `main`, after 235 ms of each start: 23 s of CPU time for 100 workers before the first could proceed. The launch script now acquires it, with one permit per two CPUs.
+
+| Dense, seed 1, one run each, otherwise idle 32 cores | First window, invoices/s | First tenth / half / all ready, s after the kill | Worst second, ms |
+|---|---|---|---|
+| `restart-storm` at 9c97c51 | 4,364 | Not recorded | 167 |
+| The third row above, with one permit per CPU in the script (cores stolen until second 18) | 4,599 | 4.2 / 8.7 / 15.3 | 119 |
+| 4f9ac14 without permits | 4,601 | 7.5 / 8.9 / 10.1 | 141 |
+| **4f9ac14** | 4,840 | 2.3 / 6.5 / 14.2 | 96 |
+| `reload-storm` at 9c97c51 | 4,375 | Not recorded | 145 |
+| `reload-storm` at 4f9ac14 | 4,859 | 2.8 / 7.1 / 13.7 | 146 |
+| `reload-storm --tls`, with the second row's build | 4,460 | 4.3 / 11.2 / 17.6 | 65 |
+
+Both goals are still missed. Ten workers start per second, and the CPUs are 96% busy. Permits serve the first half earlier and the last worker 4 s later.
+
+In the second of the kill, the exits of 300 processes take about 8 cores for 0.35 s, and in one run the leader still counted 55 of the workers as live after 0.5 s. Of the receipts sent 50 to 200 ms
+after the kill, up to two thirds take over 70 ms, far more than the quarter whose worker died. The replacements start later, when hardly any is delayed. Whether the survivors wait for CPUs or the gateways for silent workers was not separated.
+
+| Rejected; 4 to 8 workers each in one cluster, 27 requests/s per worker | CPU time of a start, ms | Of seconds 20 to 33, ms |
+|---|---|---|
+| Unchanged (two runs) | 944, 1,036 | 271, 295 |
+| C1 only: SHA-256 needs C2 | 892, 960 | 239, 257 |
+| C1 without profiling, by excluding all but the security packages from C2 | 1,170 (second run) | 272 |
+| Less inlining | 938 | 301 |
+| Thresholds three times higher | 932 | 350 |
+| Huge pages | 940 | 257 |
+| Netty's pooled allocator, without recycling | 928 | 262 |
