@@ -34,7 +34,16 @@ Success stayed at 64 to 71%, so a queue only decides who waits in vain. Anything
 
 That order then failed `long-tail` in virtual time, at 60 starts/s: the small models' success was 93%, against 99.96% before the budget. After a reshuffle, the hottest model got the one or two free permits, and then
 waited behind every single request for its other ten replicas. Now a model passes the queue if it lacks slots for 4 requests/s or more: 99.97% (one seed). Without that rule, `ColdStartTest` serves 11% of such a model's requests.
-The scenario now takes about 3,700 loads, where it took 2,780; I did not find which of the removed heuristics or new rules accounts for that.
+The scenario then took 3,800 to 3,900 loads, where it had taken 2,780. The cause was a rule that kept a model's demand for its whole deadline after its last request, presumably loading replicas for requests that had been answered or refused.
+Gateways report the requests that wait anyway. Without that rule alone, seed 1 takes 2,938 loads instead of 3,902; three seeds now take 2,940 to 2,990, with 99.79 to 99.97% success (99.78 to 99.96% before).
+At 25 starts/s, which is too few, the small models' success fell from 99.4% to 98.3 to 98.8%, and that of invoices rose from 32 to 38% to 75 to 83%; that comparison includes the change to two starts per CPU.
+
+The case of 1,200 models on real processes (32 workers, `--compute wait --size-scale 1/256`, 60 s, nine CPUs of a shared machine, one run each, one start per CPU):
+
+| | Requests | Served | Refused as `MODEL_LOADING` (p99) | `DEADLINE` |
+|---|---|---|---|---|
+| With that rule, seed 1 | 9,066 | 70.6% | 2,669 (47 ms) | 0 |
+| Without it, seed 2 | 8,982 | 69.6% | 2,731 (48 ms) | 1 |
 
 A prefetch first counted as a whole start. In the dense tier, 400 workers then prefetched only 15 to 28 MiB/s, and 2.1 to 3.3 GiB were pending when the warm-up ended.
 With eight per CPU, 400 workers prefetch 4 to 6 GiB in 45 to 61 s, which ends within the warm-up; with 6 cores stolen it did not.

@@ -18,6 +18,22 @@ Loads requested 200 ms after a step to 6,000/s, of the 360 needed (virtual time,
 The lower of two windows ignores one burst, and the backlog that a paused gateway reads at once. The first version took each report as a window.
 Gateways report every 2 ms while requests wait for a load, which would have hidden every surge in `long-tail`; I found that by reading their code, not in a run.
 
+### On unequal machines
+
+`benchmarks/placement/run.sh surge SLOWDOWN 1500` is `month-end` on 100 prefetched workers in virtual time, with production routers. An invoice replica loads for 5.2 s or more, and its worker's requests take half as long again meanwhile. Three seeds each:
+
+| The slowest machine takes | Last of 82 to 89 invoice loads, after the first request of the surge | Replacements of killed; paused receipt workers | With the artifact | Beside an invoice load |
+|---|---|---|---|---|
+| As long as the others | 125 to 175 ms | 0.1 s; 1.1 to 1.2 s | 10 of 10 | 5 to 10 |
+| 1.3 times as long | 125 to 175 ms | 0.1 s; 1.1 to 1.2 s | 10 of 10 | 8 or 9 |
+| Twice as long | 125 to 175 ms | 0.1 s; 1.1 to 1.3 s | 10 of 10 | 7 or 8 |
+
+So the planner has no step to give up. It cannot avoid the invoice loads either: 3 s into the surge, nearly every worker with an unreserved slot has one. Cancelling those would cost a ninth of the surge's replicas a whole load time.
+A surge to 700/s, which does not need every worker, gets about two thirds of its loads within 175 ms, and the rest singly over several seconds, probably as the mean rate and the service time rise.
+
+A backlog of a client looks like a surge if it arrives over two windows. On 30 machines, a cold load generator lagged by 140 to 230 ms, and its first second caused 10 to 23 invoice loads.
+I left that: a third window would delay every real surge, and cancelling loads when the rate falls would never serve a periodic burst.
+
 ## What a stall did
 
 At scale 0.1 on an overloaded machine, a stall of a few seconds started 22 receipt loads and about 50 others, and those replicas then kept the invoice model out.

@@ -70,3 +70,16 @@ and no lower priority goes ahead of an interrupted search. It also starts no sea
 |---|---|---|---|---|
 | 54bf53e, two runs | 89, 91 | 40, 35 | 39, 53 | 18, 19 |
 | 5cd75c5, one run | 40 | 33 | 39 | 30 |
+
+The benchmark now lets the leader's clock run during a round, so that the limit of 25 ms applies. With it, a fifth of the planner's time was hash lookups of a worker's replicas, which are now found by index.
+A search that may not load no longer counts the running starts, and a round that has spent its time plans no prefetches. The three changes were measured together: old and new side by side on four CPUs each, three runs, on a shared machine.
+
+| Longest round, ms | 34a3302 | 99504c1 |
+|---|---|---|
+| Start: CPU time | 202, 172, 196 | 82, 88, 109 |
+| Start: wall time | 392, 247, 201 | 347, 327, 372 |
+| Later phases: CPU time | 44, 57, 71 | 36, 42, 61 |
+| Later phases: wall time | 44, 57, 71 | 105, 90, 91 |
+
+So the goal of 100 ms holds for CPU time after the start, and is missed at the start. The round with the most CPU time is the first that places replicas, which loads classes and runs interpreted.
+Alone on nine CPUs, the longest round of the start took 93, 102, 78 ms of wall time in further runs. I did not find why the runs side by side waited longer; the benchmark now also prints the time without garbage collection, since the simulated workers share its heap.

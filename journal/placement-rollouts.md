@@ -46,4 +46,5 @@ Now a replica's version is its digest, runtime and memory. The assignment names 
 | `rollout status --wait` loads an idle model | Nothing else shows whether it can load |
 
 A worker still holds one replica of a digest, so a change of only runtime or memory needs a worker without a pinned one, and is `blocked` otherwise.
-A signature omits optional inputs, so making a required input optional looks like its removal, and halts.
+A signature first omitted optional inputs, so making a required input optional looked like its removal, and halted. It now lists the first 16 and their count: every report repeats it, and a model may declare all its weights as such inputs.
+An input that a truncated list lacks counts as present. Changes of an optional input are left to the count of rejected requests, or renamed weights would halt a rollout.

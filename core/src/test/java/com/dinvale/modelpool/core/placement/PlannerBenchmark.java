@@ -18,6 +18,7 @@ final class PlannerBenchmark {
     private final List<Long> roundNanos = new ArrayList<>();
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private long maxCpuNanos;
+    private long maxNanosWithoutGc;
 
     private PlannerBenchmark() {}
 
@@ -46,6 +47,7 @@ final class PlannerBenchmark {
     }
 
     private void timeRound(SimulatedPool pool, Runnable round) {
+        long startGcNanos = sumGcNanos();
         long startCpuNanos = threads.getCurrentThreadCpuTime();
         long startNanos = System.nanoTime();
         long offsetNanos = Math.max(pool.scheduler.getNanos(), pool.minLeaderNanos.getAsLong()) - startNanos;
@@ -54,24 +56,34 @@ final class PlannerBenchmark {
         long endNanos = pool.minLeaderNanos.getAsLong();
         pool.minLeaderNanos = () -> endNanos;
         roundNanos.add(System.nanoTime() - startNanos);
+        maxNanosWithoutGc = Math.max(maxNanosWithoutGc, roundNanos.getLast() - (sumGcNanos() - startGcNanos));
         maxCpuNanos = Math.max(maxCpuNanos, threads.getCurrentThreadCpuTime() - startCpuNanos);
+    }
+
+    /** The simulated workers share the heap, and cause most collections. */
+    private static long sumGcNanos() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(collector -> collector.getCollectionTime() * 1_000_000)
+                .sum();
     }
 
     private void timePhase(String name, SimulatedPool pool, double seconds, Runnable change) {
         roundNanos.clear();
         maxCpuNanos = 0;
+        maxNanosWithoutGc = 0;
         int loadCount = pool.loadCount;
         change.run();
         pool.advanceSeconds(seconds);
         roundNanos.sort(null);
         System.out.printf(
                 Locale.ROOT,
-                "%-8s %5d rounds, median %6.2f ms, p99 %6.2f ms, maximum %6.2f ms (CPU %6.2f ms), %5d loads%n",
+                "%-8s %5d rounds, median %6.2f ms, p99 %6.2f ms, maximum %6.2f ms (without GC %6.2f, CPU %6.2f), %5d loads%n",
                 name,
                 roundNanos.size(),
                 roundNanos.get(roundNanos.size() / 2) / 1e6,
                 roundNanos.get(roundNanos.size() * 99 / 100) / 1e6,
                 roundNanos.getLast() / 1e6,
+                maxNanosWithoutGc / 1e6,
                 maxCpuNanos / 1e6,
                 pool.loadCount - loadCount);
     }
