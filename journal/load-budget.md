@@ -69,3 +69,6 @@ Now a machine begins no prefetch while a replica other than a standby loads, for
 measurable time (one profile). Its gain in invoices was not measured by itself.
 
 The start permits of workers remain (`start-permits.md`). They limit processes that no leader knows yet, and no load.
+
+At 4f9ac14, one run each: `month-end --tls`, cut off at 34 s, met every goal (5,010 invoices/s; worst second 65 ms). `month-end-lean` had up to 4 cores stolen in seconds 15 to 38, and missed three:
+5,698 invoices/s (5,720), a worst second of 85 ms and a p99 of 49 ms for the small models. In three of five surge runs the receipt p99 of second 0 was 55 to 74 ms; that was not traced.
