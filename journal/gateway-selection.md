@@ -69,6 +69,11 @@ different workers silent without a message from any in between. The last takes o
 failure at the deadline comes too late, so a caller with an overdue call asks the gateway for its directory, which has the same
 flag. A gateway that was disconnected at a poll, or silent for 250 ms, counts as degraded until it has answered one.
 
+One run of `benchmarks/promises/deployed.py --seed 3`, with two isolations and two pauses of a gateway: all 3,932 critical
+requests through the proxy had a result, where the same seed had lost 7. No other model got `MODEL_LOADING` or `POLICY_STALE`.
+Three bulk requests missed their deadline in the isolations, three in the pauses and two after a kill. That model is over its
+quota, so duplicates find no spare token; the last two replies say so.
+
 The first version avoided any number of degraded gateways. After an outage of the caller's own network, the first of 40 to
 answer a poll would have got every call. The flag is now ignored unless a third of the gateways lack it.
 
