@@ -52,7 +52,10 @@ that the goals assume, and both missed them by far; both gave every request one 
 - Unpinned, 98.1% were in time. Of 11,000 slow receipts with one attempt, the largest part of the delay was at the gateway for
   40%, in the model for 29%, in a queue for 28%, and in the proxy or on its connections for 3%. The misses cluster where CPUs
   ran out: the loads after the worker faults, a gateway's resumption, its restart, and its reconnection to 100 workers.
-- A pause costs a receipt its age so far, 30 ms of detection, and a second execution: about 100 ms at worst.
+- By the thresholds, a pause costs a receipt its age so far, 30 ms of detection, and a second execution: about 100 ms.
+
+At scale 0.1 on nine CPUs, one run each, 99.50% of the receipts were in time at 34a3302 and 99.61% at a2fcbf4, with a p99 of 142
+and 115 ms. Most misses of both fell in the seconds in which the killed gateway started again.
 
 ## Results that do not fit
 
