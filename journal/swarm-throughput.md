@@ -76,6 +76,25 @@ behind the fetch. That hashes once, but pays about as much for small pages and t
 - The invoice reserve kept 99% of its rate in its worst second, in the one run in which it was alone. Its workers no longer upload unless the store fails, and `PagePrefaulter`, whose threads no budget meters, is off while the budget limits.
 - Small models' p99 was 105 to 170 ms during the transfers, as before, against 37 ms without.
 
+## The final code on 100 machines
+
+One run of `month-end-empty-disks` at 2c83b94, with its faults (pauses for partitions), TLS and one eight-core gateway. The earlier run was on other hosts, with two gateways. P1 to P6 held.
+
+| | Goal | Before | After |
+|---|---|---|---|
+| Median fetch of 2 GiB | | 48 s | 33 s; 47 s on exclusive workers (24 to 60) |
+| 90% of the bound | 25 s | Not within 75 s (82% after 70 s) | **Not within the run's 65 s** (68% after 46 s, 86% after 64 s) |
+| Refused within the quota | | 64,420 | 52,778 |
+| Rise of the receipt p99 | 8 ms | 15.4 ms | **12.8 ms**, with a quarter of the receipt replicas failing |
+| Receipt reserve whole again | 5 s | 10.9 s | 5.04 s |
+| Invoice goodput in its worst second, against the reserve's rate | 95% | 94% | 127%, with some unreserved replicas |
+| Prefetched beforehand (other models) | | 29 GiB in 73 s | 134 GiB in 46 s |
+| Copies from the store | | | 3.7, at 400 to 480 MiB/s |
+
+The first copy is no longer the limit: the store was done after 18 s. The ramp now waits for the exclusive workers, and for five fetches of 66 to 72 s, which I take to be the five paused workers'.
+An exclusive worker has one CPU for a fetch's 30 CPU seconds and for its other models. The other workers were idle for a quarter of their fetches, so the leaves' window probably limits too.
+A larger one cost about 4 ms of receipt p99 in its one run above, and was not tried at this size. Hashing once would save 2 s on that CPU.
+
 ## Prefetches
 
 A prefetch had one request in flight and paused for two thirds of its time. Its slow sources then held that one request. Now it has a leaf's window, asks the source with the fewest outstanding chunks first, and never pauses.
