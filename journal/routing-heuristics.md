@@ -87,11 +87,8 @@ delayed by 10 ms on average. The figures are those of the new tests, seed 1.
 
 | Removed | Measured |
 |---|---|
-| A late start notice revives an overdue attempt | No figure changed |
-| The accepted wait doubles with each refusal while no queue is known | p99 within 3 ms. The general formula now covers that case |
 | A backlog must shrink by an eighth | No figure changed |
 | An overload lasts at least four executions | 99.64% instead of 99.79% served for a 600 ms model at 90% load, and no fallbacks instead of 0.04% |
-| A backoff of its own after `NOT_READY` | Not measured; no test changed. It is now the backoff after a full queue |
 
 In `core/slots`, 7 of 13 rules failed no test. `WorkerSlotsTest` now has five of them.
 
@@ -102,7 +99,11 @@ In `core/slots`, 7 of 13 rules failed no test. `WorkerSlotsTest` now has five of
 | A queue is limited in length; and in bytes | 99 attempts; 128 MiB | 32; 16 MiB |
 | One sample is at most four times the mean | One pause of 5 s makes a 10 ms model look like 634 ms | Under 15 ms |
 | A queue's second attempt gets the second free slot (`NoisyNetworkTest`) | 99.87% in time | 99.96% |
-| Other models' queues count in a replica's wait (**removed**) | Month-end with bursts of ten, eight seeds: receipt p99 65.0 ms, small models 88 ms. Bulk p95 beside an overloaded model: 1,081 ms | 64.2 and 93 ms; 1,046 ms |
+| Other models' queues count in a replica's wait (no test; see below) | Month-end with bursts of ten, eight seeds: receipt p99 65.0 ms, small models 88 ms. Bulk p95 beside an overloaded model: 1,081 ms | 64.2 and 93 ms; 1,046 ms |
+
+Four more rules gained nothing in virtual time, and were removed in 6e0b776 and 22c4233: a late start notice revives an overdue attempt; the accepted wait doubles with each
+refusal while no queue is known; a backoff of its own after `NOT_READY`; and the last row above. I restored them. In dense `month-end` at scale 0.1 on a shared machine, the receipt p99 of
+second 18 was 75, 79 and 89 ms without them, and 40 ms in one run of the same build with the earlier routing, quota and slot classes. That does not show which rule matters, or that any does, and none has a test.
 
 I noticed, and left, that a model at 90 to 95% load with bursts of 10 to 20 has 4% refused although its deadline has room: such backlogs last
 long enough to count as an overload.
@@ -115,8 +116,8 @@ gateways, which moved to `core/gateway`, is in no column.
 
 | | 0.2.1 | After the first pass | Now |
 |---|---|---|---|
-| `core/routing`: lines; code | 3,370; 2,482 | 4,049; 2,850 | 4,023; 2,843 |
-| Named + inline thresholds | 48 + 57 | 59 + 41 | 62 + 34 |
+| `core/routing`: lines; code | 3,370; 2,482 | 4,049; 2,850 | 4,031; 2,847 |
+| Named + inline thresholds | 48 + 57 | 59 + 41 | 62 + 35 |
 | Of the named ones, in `RoutingThresholds` | 0 | 35 | 48 |
 | Largest class cycle | 24 | 3 | 4 |
 | `core/quota`: lines; code | 2,265; 1,710 | 2,187; 1,573 | 2,118; 1,516 |

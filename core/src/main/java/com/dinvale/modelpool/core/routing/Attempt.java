@@ -112,6 +112,7 @@ final class Attempt<P> {
 
     private void onStarted(long waitNanos, long nowNanos) {
         model.gateway.roundTrip.addSample(nowNanos - sentNanos);
+        overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
     }
 
@@ -190,24 +191,25 @@ final class Attempt<P> {
     }
 
     private void onRefused(Refused refused, long nowNanos) {
-        Refused.Cause cause = refused.getCause();
-        boolean busy = cause == Refused.Cause.BUSY;
+        boolean busy = refused.getCause() == Refused.Cause.BUSY;
         if (busy) {
             model.gateway.roundTrip.addSample(nowNanos - sentNanos);
-        }
-        boolean queueFull =
-                busy && (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos());
-        if (queueFull || cause == Refused.Cause.NOT_READY || cause == Refused.Cause.NOT_APPROVED) {
-            replica.backOffUntil(
-                    nowNanos + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
-        } else if (cause == Refused.Cause.EXPIRED) {
+            if (target.mode() == DispatchMode.QUEUE || refused.getFreeInNanos() <= target.maxWaitNanos()) {
+                // The worker's queue is full.
+                replica.backOffUntil(nowNanos
+                        + Math.max(THRESHOLDS.pollNanos(), model.getExecutionNanos() / replica.getSlotCount()));
+            }
+        } else if (refused.getCause() == Refused.Cause.NOT_READY || refused.getCause() == Refused.Cause.NOT_APPROVED) {
+            // A new replica table or a relayed policy is on its way.
+            replica.backOffUntil(nowNanos + THRESHOLDS.reportIntervalNanos());
+        } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         endAttempt(
                 busy ? new SlotReport(true, refused.getBacklog(), refused.getFreeInNanos()) : SlotReport.NONE,
                 nowNanos);
-        call.onAttemptRefused(this, cause);
+        call.onAttemptRefused(this, refused.getCause());
     }
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {

@@ -260,6 +260,11 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         failCall(route.refusals.createFallback(reason, detail));
     }
 
+    /** Whether an attempt has been hedged: another one is under way, or the call is queued to send one. */
+    boolean hasOtherAttempt() {
+        return attempts.size() > 1 || route.isWaiting(this);
+    }
+
     /** Whether an attempt is pending, or the call is queued to send one. */
     private boolean hasPendingAttempt() {
         return route.isWaiting(this)

@@ -33,7 +33,7 @@ final class SlotOrder<P> {
     }
 
     /** Returns the rank of a replica's claim and priority; 0 is the highest. */
-    private int getRank(SlotReplica<P> replica) {
+    int getRank(SlotReplica<P> replica) {
         return switch (replica.usage.getClaim()) {
             case OVERDUE -> 0;
             case WITHIN_RESERVE -> 1 + getPriorityRank(replica);

@@ -42,7 +42,7 @@ public final class SlotScheduler<P> {
         table = new SlotTable<>(scheduler, slotCount);
         slots = table.getSlots();
         order = new SlotOrder<>(scheduler, limits, slots);
-        estimator = new WaitEstimator<>(scheduler, limits, table, order);
+        estimator = new WaitEstimator<>(scheduler, limits, table, order, replicas);
         expiryTimer = new CoalescingTimer(scheduler, this::stopExpiredAttempts);
         quantumTimer = new CoalescingTimer(scheduler, this::assignSlots);
         chargedUntilNanos = scheduler.getNanos();

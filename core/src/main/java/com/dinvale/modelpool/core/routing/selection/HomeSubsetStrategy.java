@@ -99,12 +99,13 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         if (idle == null || (idle.replica.health.isSuspect() && queued != null)) {
             return queued;
         }
-        // Finding an idle slot takes 1 / (1 - refusalRate) tries, of which the last is not wasted.
-        double refusalRate = Math.min(idle.refusalRate, 1 - THRESHOLDS.refusalWeight());
-        long searchNanos = (long) ((double) roundTripNanos * refusalRate / (1 - refusalRate));
         if (queued == null || queued.replica().health.isSuspect()) {
-            return createTarget(idle, 0, roundTripNanos + searchNanos);
+            return createTarget(
+                    idle, 0, roundTripNanos << Math.min(criteria.getRefusalCount(), THRESHOLDS.maxCriticalRefusals()));
         }
+        // Finding an idle slot takes 1 / (1 - refusalRate) tries, of which the last is not wasted.
+        double refusalRate = Math.min(idle.refusalRate, 0.9);
+        long searchNanos = (long) ((double) roundTripNanos * refusalRate / (1 - refusalRate));
         long queueNanos = queued.waitNanos();
         return queueNanos <= searchNanos + idle.replica.getPenaltyNanos() || !searching
                 ? queued
