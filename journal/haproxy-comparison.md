@@ -96,3 +96,7 @@ has 8 workers and 96 requests in flight: 6 workers' links loaded four I/O thread
   29 ms had one CPU each, slow hashing and an earlier front end; these were not measured apart.
 - A refused REST body is still sent and decrypted. In those runs the generator's own lag had a p99 of 3.2 to 4.0 ms, and it
   and the gateway each waited for a CPU 6 to 9% of the time. The refusal's p50 is 1 ms.
+- A later run on one CPU, at e07c0b6 with no HAProxy beside it, gave only 2,630 and 2,317/s. In three alternating turns on shared CPUs that commit took
+  413 to 507 µs per gRPC request and 7a4fe86 431 to 498, so the machine is the likely cause. The margin needs a quiet machine.
+- `h2load` twice ran into the time limit of a series: once against HAProxy, and once in a series of both systems. `relay.py` has no timeout for it.
+- At e07c0b6, 0.1 to 2 MB receipts beside a surge of invoices missed nothing, with a p99 of 55 ms against 40 before it (one run).
