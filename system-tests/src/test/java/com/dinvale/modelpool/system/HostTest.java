@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,7 +39,7 @@ class HostTest {
         SecretFiles.writeSecret(directory.resolve("admin.token"), SecretFiles.generateToken());
     }
 
-    private CommandResult runHost(int hostNumber) {
+    private CommandResult runHost(int hostNumber, String protocol) {
         return TestCluster.runModelpool(
                 "host",
                 SCENARIO,
@@ -53,7 +55,7 @@ class HostTest {
                 Long.toString(startAtUnixS),
                 "--start-when-ready",
                 "--protocol",
-                "proxy",
+                protocol,
                 "--warm-up",
                 "3",
                 "--compute",
@@ -64,16 +66,18 @@ class HostTest {
                 directory.resolve("results/" + hostNumber).toString());
     }
 
-    @Test
-    void historiesOfAllHostsGiveOneReport() {
+    @ParameterizedTest
+    @ValueSource(strings = {"grpc", "proxy"})
+    void historiesOfAllHostsGiveOneReport(String protocol) {
         new CertificateAuthority(directory.resolve("authority"));
         CompletableFuture<CommandResult> secondHost =
-                CompletableFuture.supplyAsync(() -> runHost(2), Thread::startVirtualThread);
-        List.of(runHost(1), secondHost.join()).forEach(CommandResult::requireSuccess);
+                CompletableFuture.supplyAsync(() -> runHost(2, protocol), Thread::startVirtualThread);
+        List.of(runHost(1, protocol), secondHost.join()).forEach(CommandResult::requireSuccess);
         JsonNode report = JsonMapper.shared()
                 .readTree(TestCluster.runModelpool(
                                 "check", "--json", directory.resolve("results").toString())
                         .requireSuccess());
+        assertThat(report.at("/run/protocol").asString()).isEqualToIgnoringCase(protocol);
         assertThat(report.at("/run/tls").asBoolean()).isTrue();
         assertThat(report.path("expectations")
                         .valueStream()
@@ -92,7 +96,7 @@ class HostTest {
 
     @Test
     void tlsWithoutASharedAuthorityIsAUsageError() {
-        CommandResult result = runHost(1);
+        CommandResult result = runHost(1, "grpc");
         assertThat(result.exitStatus()).isEqualTo(2);
         assertThat(result.errors()).contains("--authority-dir");
     }

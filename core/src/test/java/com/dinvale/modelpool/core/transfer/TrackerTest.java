@@ -141,6 +141,20 @@ class TrackerTest {
     }
 
     @Test
+    void storeReaderThatBecomesProtectedKeepsFeedingItsSwarm() {
+        startFetches(TransferScheme.SWARM, 1, 100);
+        List<String> readers = replies.keySet().stream()
+                .filter(id -> replies.get(id).getStorePermitted())
+                .toList();
+        readers.forEach(this::protectWorker);
+        assertThat(readers)
+                .hasSize(8)
+                .allMatch(id ->
+                        replies.get(id).getStorePermitted() && !replies.get(id).getLeaf());
+        assertThat(replies.keySet()).allMatch(id -> reachesOrigin(id, new HashSet<>()));
+    }
+
+    @Test
     void leafReplacesFailedSourcesAndBecomesAMemberWhenItStalls() {
         startFetches(TransferScheme.SWARM, 10, 0);
         String id =
