@@ -124,7 +124,7 @@ class Cluster:
                 return False
             revision, pool = current
             edit(pool)
-            path = "/v1/pool?reapprove" if kind == "approve" else "/v1/pool"
+            path = "/v1/pool" + {"approve": "?reapprove", "delete": "?prune"}.get(kind, "")
             status, body = self.call_http(controller, path, json.dumps({"models": list(pool.values())}), revision, 8)
             if status == 200:
                 change.acknowledged, change.revision = time.monotonic(), json.loads(body)["revision"]
