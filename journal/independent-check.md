@@ -11,9 +11,10 @@ benchmarks/promises/mutate.py /tmp/check                            # tests the 
 sudo benchmarks/promises/upgrade.py /tmp/upgrade OLD_INSTALLATION   # about 4 minutes
 sudo benchmarks/promises/leaves.py /tmp/leaves                      # about 2 minutes
 sudo benchmarks/promises/deployed.py /tmp/deployed                  # about 3 minutes; needs tritonclient, onnx, Pillow
+sudo benchmarks/promises/cache_files.py /tmp/cache                  # about 2 minutes; with --paused, 6
 ```
 
-[Release 0.3.0](#release-030) has the newest runs and findings.
+[The frozen commit of 0.3.0](#the-frozen-commit-of-030) has the newest runs and findings.
 
 On 3cd8fd3, P1 to P7 held in all three runs (28 to 30), and in a rolling upgrade from a837f8f. Run 28 failed the check of failover
 (finding 20). On 439d0c4, with its fix, every check passed in both runs (31 and 32).
@@ -352,3 +353,54 @@ Every hunk that removes a line from a test was read, except in the two compariso
 The rest follow from changed behaviour: the general quota limit of 1 point (0.67 is measured), the request without inputs (`check_onnx.py` now serves one), the subset's lower
 bound (12 workers without idle rotation), early admissions, cancelled attempts, status codes, the client's avoidance of slow gateways, and the tests of deleted mechanisms.
 `plannedReserveHoldsItsBudget` moved with all of its cases. The split of P3 and the handling of GOAWAY in `http2.py` excuse nothing new.
+
+## The frozen commit of 0.3.0
+
+Every run is on 80825f6, and is listed. Up to three ran at once, on 9 or 12 CPUs each, at a load average of up to 20. No run had a wrong answer, a lost change or a result from a revoked digest.
+
+| Run | Seed | Record | Verdict |
+|---|---|---|---|
+| `run.py`, 3 gateways | 61 | 127,382 requests, 80 node faults, 563 changes, 16 revocations; P2 p99 37 ms; longest P4 lag 0.49 s | P1 to P7 hold. **Failover fails**: 8 refusals (finding 32). It was not repeated, and the check is unchanged |
+| `deployed.py` | 62 | 17,762 requests, 326 preemptions before the first fault; 3,933 of 3,933 critical results through the proxy, p99 54 ms | All hold |
+| `upgrade.py` from 44d2798 | 63 | 9,746 of 9,746 critical results at the gateways that were not being replaced; plaintext | All hold |
+| `cache_files.py` | 64 | 36 cases, 1,440 results | All hold. Two earlier starts ended before any file was changed, because the script lacked `prune` and `reapprove` |
+| `cache_files.py --paused` | 65 | 6 cases, 240 results | All hold; finding 34 |
+| One-off: the proxy's buffers, and an isolation | | See below | Finding 33. An earlier start is void: the script shared a dictionary of headers that tritonclient changes |
+| `demo` from the unpacked archive, outside the checkout | 1 | 10 workers; 6,053 of 6,053 receipts, p99 34.3 ms | P1 to P6 hold; P7 is not exercised. It misses two goals that it does not enforce there: worst second 72.7 ms (70), and 124.8 invoices/s (125.9) |
+
+These promises are new since the previous section:
+
+| Promise | The record shows |
+|---|---|
+| A model loads exactly the verified bytes | `cache_files.py` overwrites, truncates, replaces and deletes the cached file of a synthetic, an ONNX and a `process` artifact of 72 MiB, before, during and after a load. The new content is a valid artifact with other answers. All 12 changes during a load met a lease. Each of the 6 writers waited about 1 s, failed the load, and caused a new fetch |
+| The same, after the kernel has ended the lease | With the worker paused, each writer proceeded after 45 s. Four loads failed with `fetch_failed` and one with `load_failed`; one was still verifying, and survived the `SIGBUS` of its truncated mapping. Every model then served the approved bytes |
+| A program cannot read the worker's TLS key | The `process` artifact exits unless opening the key raises `PermissionError`. It served in all 14 cases, as root |
+| A cut-off gateway marks its failures | In an isolation of 5 s, all 42 failures other than `POLICY_STALE` had `modelpool-degraded`, and 100 of 100 calls through the proxy had a result. In `run.py`, 1,557 of 1,558 marked replies came within 3 s of a fault of their gateway, and the other while another gateway was isolated |
+| Results wait for the proxy's buffers | Twelve calls of 40 MB each way gave 5 results and 7 `NO_CAPACITY`, twice (finding 30 had 2 results). 67 results of 0.5 to 2.1 MB, around the stream's window, were right. Critical calls had 140 of 140 results, also beside six callers that read nothing. The buffered bytes returned to 0, also after 24 cancellations |
+
+Not covered: XFS and Btrfs, a worker that is not root, the S3 credentials file, and the limits of the previous section. `cache_files.py` has no mutation.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 32 | A gateway was isolated 1.36 s after it had become ready from a restart. From 0.19 to 0.47 s into the isolation it refused 8 critical requests with 429, all with `modelpool-degraded`, and from 0.52 s with 503. The check allows no 429 for 2 s after a recovery, even in a new fault. | Open. `docs/guarantees.md` promises 503 only after 0.5 s. It is the part of finding 27 that remains for clients that ignore the header |
+| 33 | Of 16 concurrent results of 40 MB, 2 and 4 got `DEADLINE` within 5 s of a deadline of 10 s. Results that wait for the proxy fill the gateway's buffers for that connection, and the gateway discards the next ones. | Now in `docs/proxy.md` |
+| 34 | A file that is truncated after the lease has ended can be reported as `load_failed`, which blames the artifact. The lease is checked only after a successful load. | Open, minor; the next load succeeded |
+| 35 | The docs advised `CAP_IPC_LOCK` for containers. The image does not run as root and passes on only `CAP_SYS_NICE`, so its workers would still copy. Found by reading. | The advice is removed. The image and the manifests still do not raise the limit |
+| 36 | Each call in progress may hold a window of 1 MiB of its result beyond the proxy's `--buffer-limit`, and one result per priority class its whole size. Found by reading. | Open, minor; new calls are refused meanwhile |
+
+Reading the in-place load, `RequestRunner`, the HTTP/2 decoding of the gateway, and the routing changes gave no other finding. The changes of placement, quotas and the controller were not read.
+
+### Review of the tests changed from 34a3302 to 80825f6
+
+Every hunk that removes a line from a test was read, except in the benchmarks. Two tests had lost a case:
+
+| Test | Weakening | Now |
+|---|---|---|
+| `HostTest` | It ran only through the proxy, so no test ran `host` with its default protocol | It runs both, and asserts the report's protocol. That adds a minute |
+| `TrackerTest`, hand-over | It protects only members that do not read the store, and nothing tested the others | A new test protects all eight readers, which must keep feeding the swarm |
+
+The rest are as strict. The leaf test's 136 leaves are still the exact capacity, because four store readers serve none. `ColdStartTest` and `PlannerDemandTest` have the same budget with half the CPUs.
+`VerifiedImageTest` and `StartPermitTest` cover every case of the tests that they replace. `PauseAwareClockTest`, `ConnectionPlacementTest` and `EarlyAdmissionTest` assert the new behaviour exactly,
+`ArchitectureTest` lost its exemptions, and three tests were deleted with their mechanisms.
