@@ -9,6 +9,7 @@ import com.dinvale.modelpool.core.quota.TokenCallback;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +87,56 @@ class QuotaOverdraftTest {
         assertThat(duplicates.grantedCount).isPositive();
         assertThat(firstAttempts.grantedCount + duplicates.grantedCount).isLessThanOrEqualTo(20 * RATE + BURST);
         assertThat(duplicates.overdrawnCount > 0).isEqualTo(priority == Priority.CRITICAL);
+    }
+
+    /** Callers duplicate the calls of a gateway that has been silent for 25 ms, and avoid it until the next one is. */
+    @ParameterizedTest
+    @CsvSource({"2, 60, 700", "2, 100, 700", "2, 100, 300", "2, 100, 2000", "2, 150, 700", "4, 100, 700", "4, 150, 300"
+    })
+    void shortPausesOfGatewaysRefuseNoCriticalRequestWithinTheQuota(
+            int gatewayCount, int pauseMillis, int periodMillis) {
+        world.startGateways(gatewayCount, MILLISECOND);
+        Operator operator = new Operator(world);
+        operator.applyPool(List.of(operator.createModel(MODEL, 900, 225)
+                .setPriority(Priority.CRITICAL)
+                .build()));
+        world.time.advanceBy(4 * SECOND);
+        Decisions decisions = new Decisions();
+        List<GatewayNode> selected = world.gateways;
+        for (int round = 0; round < 100; round++) {
+            GatewayNode paused = world.selectRandom(selected);
+            int backlogCount = 0;
+            // Every other round ends with a quiet period, in which all gateways are used.
+            for (int millis = 0; millis < periodMillis + round % 2 * 3000; millis++) {
+                paused.setPaused(millis < pauseMillis);
+                if (millis == 25 || millis == periodMillis) {
+                    boolean avoided = millis == 25;
+                    selected = world.gateways.stream()
+                            .filter(node -> !(avoided && node.equals(paused)))
+                            .toList();
+                }
+                for (int index = 0; index < backlogCount; index++) {
+                    if (millis == 25) {
+                        world.selectRandom(selected).getQuotas().acquireToken(MODEL, true, new Decisions());
+                    } else if (millis == pauseMillis) {
+                        paused.getQuotas().acquireToken(MODEL, false, decisions);
+                    }
+                }
+                for (int draw = 0; draw < 10; draw++) {
+                    GatewayNode gateway = world.selectRandom(selected);
+                    boolean arrives = world.drawChance(0.075);
+                    if (arrives && gateway.equals(paused) && millis < 25) {
+                        backlogCount++;
+                    } else if (arrives) {
+                        gateway.getQuotas().acquireToken(MODEL, false, decisions);
+                    }
+                }
+                world.time.advanceBy(MILLISECOND);
+            }
+        }
+
+        assertThat(decisions.grantedCount).isGreaterThan(100_000);
+        assertThat(decisions.deniedCount).isZero();
     }
 
     @Test

@@ -19,6 +19,8 @@ final class ModelQuota {
 
     private double peakBeforePause;
     private long backlogUntilNanos;
+    private int overdraftCount;
+    private long overdraftRenewalNanos = Long.MIN_VALUE;
 
     ModelQuota(PeerGroup peers, ModelShare share, Consumer<QuotaProtocol> roleListener, long nowNanos) {
         this.peers = peers;
@@ -74,7 +76,7 @@ final class ModelQuota {
         }
         boolean covered = protocol.takeToken(nowNanos);
         if (!covered && !peers.isDegraded(nowNanos)) {
-            if (protocol.isQuotaExhausted(nowNanos)) {
+            if (protocol.isQuotaExhausted(nowNanos) && !takeOverdraft(nowNanos)) {
                 share.denyToken(callback, share.bucket.getEmptyNanos(nowNanos));
                 return;
             }
@@ -86,6 +88,20 @@ final class ModelQuota {
         } else {
             callback.onQuotaOverdrawn();
         }
+    }
+
+    /**
+     * When callers leave a stalled gateway, the tokens that it has kept are unspent, and the quota only seems exhausted. So
+     * each exhaustion begins with an overdraft of one share. It is charged as debt, and a lasting overload does not renew it.
+     */
+    private boolean takeOverdraft(long nowNanos) {
+        if (nowNanos >= overdraftRenewalNanos) {
+            overdraftCount = peers.ownShare < 1 ? (int) share.getOwnCapacity() : 0;
+        }
+        overdraftRenewalNanos = nowNanos + THRESHOLDS.recoveryNanos();
+        boolean available = overdraftCount > 0;
+        overdraftCount -= available ? 1 : 0;
+        return available;
     }
 
     private void admitDuplicate(TokenCallback callback, long nowNanos) {
