@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens listeners and connections on one event loop, under one node's security settings. */
@@ -101,7 +102,7 @@ public final class Transport {
 
     /**
      * Connects to another node. {@code initializer} runs on {@code targetLoop}, and the future completes there once the
-     * connection is open and its TLS handshake, if there is one, has finished.
+     * connection is open and its TLS handshake, if there is one, has finished. A failed handshake gives an {@link SSLException}.
      */
     public CompletableFuture<Channel> connect(Address address, NodeLoop targetLoop, Consumer<Channel> initializer) {
         CompletableFuture<Channel> initialized = new CompletableFuture<>();
@@ -109,9 +110,12 @@ public final class Transport {
                 .group(selectFirstLoop(targetLoop))
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(createInitializer(
-                        channel -> initializeChannel(channel, TlsCredentials.Usage.NODE_CLIENT, targetLoop, initializer)
-                                .whenComplete((ready, cause) -> completeFuture(initialized, ready, cause))));
+                .handler(createInitializer(channel -> initializeChannel(
+                                channel, TlsCredentials.Usage.NODE_CLIENT, targetLoop, initializer)
+                        .whenComplete((ready, cause) -> completeFuture(
+                                initialized,
+                                ready,
+                                cause == null ? null : new SSLException(cause.getMessage(), cause)))));
         CompletableFuture<Channel> result = new CompletableFuture<>();
         Executor dialExecutor = security.getCredentials() == null ? targetLoop : TlsHandshake::queueDial;
         NameResolver.resolveAddress(address)

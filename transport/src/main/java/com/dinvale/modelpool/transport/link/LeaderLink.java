@@ -38,6 +38,14 @@ public final class LeaderLink implements AutoCloseable {
     private static final long MIN_RETRY_NANOS = 50_000_000;
 
     private static final long MAX_RETRY_NANOS = 500_000_000;
+
+    /**
+     * A controller with too many handshakes closes further connections, and thousands of nodes that retry at once leave it
+     * no time for any. So each failed handshake doubles the spread, at most this often. An absent controller doubles
+     * nothing, so that a new leader is still found at once (journal/release-0.3.0.md).
+     */
+    private static final int MAX_BACKOFF_EXPONENT = 3;
+
     private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
 
     /** The node's side of the link. */
@@ -71,6 +79,7 @@ public final class LeaderLink implements AutoCloseable {
     /** Dials in succession that opened no link. */
     private int failedDialCount;
 
+    private int backoffExponent;
     private boolean closed;
 
     public LeaderLink(Transport transport, List<Address> controllers, Listener listener) {
@@ -130,6 +139,7 @@ public final class LeaderLink implements AutoCloseable {
         private final Address address;
         private @Nullable Link<NodeMessage> link;
         private boolean welcomed;
+        private boolean handshakeFailed;
         private boolean ended;
         private long heardNanos = clock.getNanos();
 
@@ -158,6 +168,7 @@ public final class LeaderLink implements AutoCloseable {
             switch (message.getBodyCase()) {
                 case WELCOME -> {
                     welcomed = true;
+                    backoffExponent = 0;
                     LOG.info(
                             "connected to leader {} in term {}",
                             message.getWelcome().getLeaderId(),
@@ -187,6 +198,11 @@ public final class LeaderLink implements AutoCloseable {
             }
             String leader = redirect.getLeaderAddress();
             endSession(leader.isEmpty() ? null : Address.parseAddress(leader), "redirected");
+        }
+
+        @Override
+        public void onHandshakeFailed() {
+            handshakeFailed = true;
         }
 
         @Override
@@ -220,6 +236,10 @@ public final class LeaderLink implements AutoCloseable {
         private long drawDelayNanos(boolean knowsLeader) {
             if (welcomed) {
                 return ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY_NANOS);
+            }
+            if (handshakeFailed) {
+                backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
+                return ThreadLocalRandom.current().nextLong(MIN_RETRY_NANOS, MAX_RETRY_NANOS << backoffExponent);
             }
             return knowsLeader
                     ? REDIRECT_DELAY_NANOS

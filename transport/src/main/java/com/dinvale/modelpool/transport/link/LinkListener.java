@@ -16,6 +16,9 @@ public interface LinkListener<R extends MessageLite, S extends MessageLite> {
     /** The listener must retain {@code payload}, which may be empty, to use it after returning. */
     void onMessage(R message, ByteBuf payload);
 
+    /** Precedes {@link #onClosed} if the peer accepted the connection of {@link LinkProtocol#dial}, but TLS failed. */
+    default void onHandshakeFailed() {}
+
     /** Never called from within a method of {@link Link}. It may come without an earlier {@link #onOpened}. */
     void onClosed(String cause);
 }

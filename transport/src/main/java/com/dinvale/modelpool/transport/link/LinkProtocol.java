@@ -15,6 +15,7 @@ import com.google.protobuf.Parser;
 import io.netty.channel.Channel;
 import java.util.Set;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 
 /**
  * A kind of link: the messages in each direction and the roles at each end.
@@ -53,7 +54,12 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
 
     /** Dials once. {@code listener} gets exactly one {@code onClosed}, also if the link never opens. */
     public void dial(Transport transport, Address address, LinkListener<S, C> listener) {
-        connectHandler(transport, address, transport.getLoop(), createDialHandler(transport, listener));
+        connectHandler(
+                transport,
+                address,
+                transport.getLoop(),
+                createDialHandler(transport, listener),
+                listener::onHandshakeFailed);
     }
 
     /**
@@ -62,17 +68,25 @@ public record LinkProtocol<C extends MessageLite, S extends MessageLite>(
      */
     public void dialPayloadLink(Transport transport, Address address, Priority priority, LinkListener<S, C> listener) {
         LinkHandler<S, C> handler = createDialHandler(transport, listener);
-        connectHandler(transport, address, handler.assignPayloadLoop(priority), handler);
+        connectHandler(transport, address, handler.assignPayloadLoop(priority), handler, () -> {});
     }
 
     private LinkHandler<S, C> createDialHandler(Transport transport, LinkListener<S, C> listener) {
         return new LinkHandler<>(transport, code, serverParser, Set.of(serverRole), listener);
     }
 
-    private void connectHandler(Transport transport, Address address, NodeLoop loop, LinkHandler<S, C> handler) {
+    private void connectHandler(
+            Transport transport,
+            Address address,
+            NodeLoop loop,
+            LinkHandler<S, C> handler,
+            Runnable onHandshakeFailed) {
         transport
                 .connect(address, loop, channel -> channel.pipeline().addLast(handler))
                 .whenComplete((Channel channel, Throwable cause) -> {
+                    if (cause instanceof SSLException) {
+                        onHandshakeFailed.run();
+                    }
                     if (cause != null) {
                         handler.reportClosed("cannot connect to " + address + ": " + cause.getMessage());
                     }
