@@ -3,22 +3,30 @@ package com.dinvale.modelpool.transport.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class LeaderLinkTest implements LeaderLink.Listener {
@@ -61,6 +69,28 @@ class LeaderLinkTest implements LeaderLink.Listener {
             newestLink.close();
         });
         assertThat(welcomingIndexes.take()).isNotEqualTo(leaderIndex);
+    }
+
+    /** Without the backoff, 6 s have about 22 dials; with it, about 5. */
+    @Test
+    void backsOffFromAControllerThatClosesConnectionsBeforeTheHandshake(@TempDir Path directory)
+            throws InterruptedException {
+        new CertificateAuthority(directory.resolve("ca"))
+                .issueCertificate(NodeRole.WORKER, List.of("localhost"), Duration.ofDays(1), directory.resolve("tls"));
+        Semaphore dials = new Semaphore(0);
+        Transport.Listener controller = new Transport(loop, Security.LOOPBACK)
+                .listen(new Address("127.0.0.1", 0), TlsCredentials.Usage.NODE_SERVER, 100, channel -> {
+                    dials.release();
+                    channel.close();
+                });
+        Transport transport = new Transport(loop, new Security(directory.resolve("tls"), false));
+
+        loop.callAndWait(
+                () -> new LeaderLink(transport, List.of(new Address("127.0.0.1", controller.getPort())), this));
+
+        dials.acquire();
+        assertThat(dials.tryAcquire(13, 6, TimeUnit.SECONDS)).isFalse();
+        dials.acquire();
     }
 
     @Override
