@@ -2,7 +2,7 @@
 
 `month-end` met every goal in all six runs, with and without TLS. The production scenarios ran on a host that withheld CPU time in
 eight of nine runs. Those eight missed goals, and four violated promises. The ninth, `gateway-faults`, met every goal.
-There is no undisturbed run of `month-end-production` in this series.
+On another machine, `month-end-production` met every goal over gRPC and REST.
 
 ## Method
 
@@ -76,5 +76,37 @@ What the timelines show:
 - `gateway-faults`, seed 3: the worst seconds are 24 and 25 (93 and 90 ms), before any gateway fault and with no stolen core; their cause
   was not traced. During the gateway faults no second exceeded 61 ms. Invoices fell to about 1,000/s while a gateway was paused, dead or partitioned.
 
-The misses coincide with stolen cores, but these runs do not separate the code from the host. The next step is to repeat
-`month-end-production` on an undisturbed machine. The baseline 505fc5c was not run; [baseline.md](baseline.md) has its earlier runs.
+The misses coincide with stolen cores, but these runs do not separate the code from the host. The next section has
+`month-end-production` on an undisturbed machine.
+
+## The other scenarios
+
+On a third machine, seed 1 unless stated. Builds ran beside the runs marked *, on the workers' CPUs.
+
+| Scenario | Receipt p99 / worst second, ms | Receipts in time, % | Invoices/s | Small models' p99, ms | Violated |
+|---|---|---|---|---|---|
+| `month-end-production` at 0.25, gRPC | 35.1 / 50.8 | 100 | 1,300; 1,302 | 25.4 | None |
+| The same, REST | 38.4 / 76.8 | Goal met | 1,289; 1,299 | 35.1 | None |
+| `month-end-lean`* | 35.6 / 69.4 | Goal met | 5,734; 6,008 | **46.2** | None |
+| `reload-storm`* | 36.3 / **178** | **99.983** | **4,553**; 5,390 | 42 | None |
+| `restart-storm`* | 35.5 / **120** | Goal met | **4,627**; 5,427 | 37 | **P6** |
+| `policy-change`* | 36.7 / **inf** | **99.928** | | | **P6** |
+| `policy-change`, seed 2 | 36.3 / **inf** | **99.903** | | | None |
+| `retry-storm`; `no-room`; `long-tail` | 35.9 / 43.8; 34.4 / 55.4; 35.7 / 42.2 | Goal met | | | None |
+
+In both violations, a worker had killed a healthy pinned replica as hung while it waited for a CPU ([cancellation.md](cancellation.md)).
+
+## The workers had lost three CPUs
+
+`policy-change` lost its receipts in exactly the seconds in which a controller was killed. I suspected the new logging, and then the kernel's
+placement of 400 simultaneous wake-ups. `perf record -a` in 50 ms bins showed neither. For 0.6 s after a kill the workers' CPUs had no idle time:
+their loops rose from 7 to 12 cores, in Java code that looks for the leader, and the logging took 1 more. That is about 8 ms for each worker,
+which separate machines do not notice.
+
+0.2.1 does the same work. But its figures came from 22 CPUs for the workers, and the harness now left them 19: it had given each gateway two
+and the generator three, of which they used 1.7 of 8 and 0.85 of 3. With small payloads, each gateway now has one CPU and all share two more.
+
+| One run each | 19 CPUs | 22 CPUs |
+|---|---|---|
+| `policy-change`, seed 2: receipts missed; worst second, ms (0.9 stolen cores in both) | 204; **inf** | 5; 142 |
+| `restart-storm`: first invoice window; worst second, ms (2.0 stolen cores with 22) | **4,840**; **96** (at 4f9ac14, which differs) | **4,946**; **100** |

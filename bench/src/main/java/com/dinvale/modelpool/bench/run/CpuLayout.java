@@ -22,7 +22,9 @@ final class CpuLayout {
     static final String GENERATOR = "generator";
     private static final int MIN_CPUS_TO_PIN = 12;
     private static final int CONTROLLER_CPU_COUNT = 2;
-    /** Above this many payload bytes per second, the relaying roles get a further CPU each. */
+    /** With small payloads, a gateway's other threads and its compilers use a fraction of a CPU. */
+    private static final int SHARED_GATEWAY_CPU_COUNT = 2;
+    /** Above this many payload bytes per second, the relaying roles get two further CPUs each. */
     private static final double HIGH_BYTE_RATE = 100e6;
 
     private CpuLayout() {}
@@ -52,9 +54,11 @@ final class CpuLayout {
         double byteRate = workload.getScenario().traffic().stream()
                 .mapToDouble(Traffic::computePeakByteRate)
                 .sum();
-        int relayCount = !large ? 1 : byteRate > HIGH_BYTE_RATE ? 3 : 2;
+        boolean highByteRate = byteRate > HIGH_BYTE_RATE;
+        int relayCount = large && highByteRate ? 3 : 1;
+        int sharedCount = large && !highByteRate && gatewayCpuCount == null ? SHARED_GATEWAY_CPU_COUNT : 0;
         int gatewayCount = Objects.requireNonNullElse(gatewayCpuCount, relayCount);
-        int proxyCount = proxies && large ? relayCount : 0;
+        int proxyCount = proxies && large ? Math.max(2, relayCount) : 0;
         int maxGatewayCount = (spareCount - (relayCount - 1) - proxyCount) / pool.gateways();
         if (gatewayCount < 1 || gatewayCount > maxGatewayCount) {
             if (gatewayCpuCount == null) {
@@ -73,7 +77,8 @@ final class CpuLayout {
         }
         String controllerCpus = takeCpus(cpus, CONTROLLER_CPU_COUNT);
         sets.put(NodeRole.CONTROLLER.getLabel(), controllerCpus);
-        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, takeCpus(cpus, gatewayCount)));
+        String sharedCpus = sharedCount == 0 ? "" : takeCpus(cpus, sharedCount) + ",";
+        workload.listNodeIds(NodeRole.GATEWAY).forEach(id -> sets.put(id, sharedCpus + takeCpus(cpus, gatewayCount)));
         if (cpusPerWorker) {
             workload.listNodeIds(NodeRole.WORKER).forEach(id -> sets.put(id, takeCpus(cpus, pool.workerSlots())));
         }

@@ -29,10 +29,10 @@ class CpuLayoutTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "32|month-end|1|wait||generator 3, controller 2, each gateway 2, worker 19",
+                "32|month-end|1|wait||generator 2, controller 2, each gateway 3, worker 22",
                 "32|month-end-production|0.25|wait||generator 4, controller 2, each gateway 3, worker 14",
                 "32|gateway-faults|0.25|wait||generator 4, proxy 3, controller 2, each gateway 3, worker 11",
-                "32|month-end|1|wait|1|generator 3, controller 2, each gateway 1, worker 23",
+                "32|month-end|1|wait|1|generator 2, controller 2, each gateway 1, worker 24",
                 "32|month-end|0.025|burn||generator 2, controller 2, each gateway 1, each worker 2",
                 "12|month-end|0.1|wait||generator 2, controller 2, each gateway 1, worker 4"
             })
