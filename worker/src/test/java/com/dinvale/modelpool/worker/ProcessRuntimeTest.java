@@ -286,6 +286,45 @@ class ProcessRuntimeTest {
     }
 
     @Test
+    void spinningRequestIsKilledOnlyOnceItGetsCpuTime() throws Exception {
+        loadProgram("");
+
+        try (CpuStarvation _ = new CpuStarvation()) {
+            for (int index = 0; index < 9; index++) {
+                Path marker = directory.resolve("started-" + index);
+                CompletableFuture<Reply> reply =
+                        sendCommand("touch " + marker + "; " + (index < 8 ? "sleep 2000" : CpuStarvation.SPIN_COMMAND));
+                waitUntil("the request to start", () -> Files.exists(marker));
+                worker.sendCancel(worker.getLastMessageId());
+                reply.join();
+            }
+            // Longer than overdueTimeoutNanos.
+            Thread.sleep(13_000);
+            assertThat(worker.failures).isEmpty();
+        }
+
+        assertThat(worker.waitForFailure().getMessage()).contains("does not end 9 cancelled requests");
+    }
+
+    @Test
+    void spinningLoadIsKilledOnlyOnceItGetsCpuTime() throws Exception {
+        Duration loadTimeout = Duration.ofSeconds(4);
+        worker.close();
+        worker = new WorkerFixture(directory, 1, loadTimeout);
+
+        try (CpuStarvation _ = new CpuStarvation()) {
+            worker.startLoad(createModel(
+                    "modelpool.json",
+                    "{\"protocol_version\": 1, \"command\": [\"sh\", \"-c\", \"%s\"]}"
+                            .formatted(CpuStarvation.SPIN_COMMAND)));
+            Thread.sleep(loadTimeout.plusSeconds(3));
+            assertThat(worker.failures).isEmpty();
+        }
+
+        assertThat(worker.waitForFailure().getMessage()).contains("--load-timeout of 4 s");
+    }
+
+    @Test
     void treeThatTogetherExceedsTheMemoryIsKilled() throws IOException {
         loadProgram("");
         String command = "python3 -c 'import time; data = b\"x\" * (50 << 20); time.sleep(100)' &";

@@ -68,10 +68,24 @@ final class WorkerFixture implements AutoCloseable {
 
     WorkerFixture(
             Path directory, int slotCount, CpuIsolation.Mode mode, List<String> javaOptions, Path cacheDirectory) {
+        this(directory, slotCount, mode, javaOptions, cacheDirectory, TIMEOUT);
+    }
+
+    WorkerFixture(Path directory, int slotCount, Duration loadTimeout) {
+        this(directory, slotCount, CpuIsolation.Mode.NICE, List.of(), null, loadTimeout);
+    }
+
+    private WorkerFixture(
+            Path directory,
+            int slotCount,
+            CpuIsolation.Mode mode,
+            List<String> javaOptions,
+            Path cacheDirectory,
+            Duration loadTimeout) {
         this.directory = directory;
         isolation = new CpuIsolation(mode, slotCount, 0);
         ModelCommand command = new ModelCommand(directory.resolve("run"), slotCount, javaOptions, cacheDirectory);
-        processes = loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, TIMEOUT));
+        processes = loop.callAndWait(() -> new ModelProcesses(loop, command, isolation, loadTimeout));
         WorkerSpec spec = WorkerSpec.newBuilder()
                 .setSlotCount(slotCount)
                 .setMemoryBytes(64L << 30)

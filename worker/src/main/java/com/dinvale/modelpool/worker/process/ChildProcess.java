@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,6 +146,14 @@ final class ChildProcess {
             });
         }
         return descendantPeakBytes;
+    }
+
+    CompletableFuture<SchedulerSample> sampleScheduler() {
+        Process child = process;
+        return child == null
+                ? CompletableFuture.completedFuture(new SchedulerSample(System.nanoTime(), Map.of()))
+                : CompletableFuture.supplyAsync(
+                        () -> SchedulerSample.readSample(child.pid(), listDescendants(child)), context.launcher());
     }
 
     private List<Integer> listDescendants(Process child) {

@@ -50,6 +50,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private final ArtifactImage image;
     private final long memoryBytes;
     private final ChildProcess child;
+    private final ProgressClock progressClock;
+    private final ProgressClock.Timeout loadTimeout;
     private final List<RequestThread> threads = new ArrayList<>();
     private final CompletableFuture<@Nullable Void> exit = new CompletableFuture<>();
     private State state = State.CREATED;
@@ -63,7 +65,6 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long reservedNanos;
     private long connectedNanos;
     private long handOverNanos;
-    private long loadingNanos;
     private long stoppedNanos;
 
     ModelProcess(
@@ -75,6 +76,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         memoryBytes = model.getMemoryBytes();
         createdNanos = context.loop().getNanos();
         child = new ChildProcess(context, model, launchId);
+        progressClock = new ProgressClock(child::sampleScheduler);
+        loadTimeout = progressClock.createTimeout(context.loadTimeout().toNanos(), threadId -> true);
     }
 
     /** Completes on the loop once the process has exited, or was stopped before it started. */
@@ -212,7 +215,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                 getAgeMillis(connectedNanos),
                 getAgeMillis(handOverNanos));
         image.releaseImage();
-        runner = new RequestRunner(context, connection, threads, child.createThrottle(), memoryLimit, suspension);
+        runner = new RequestRunner(
+                context, connection, threads, child.createThrottle(), memoryLimit, suspension, progressClock);
         runner.setDeadlineNanos(model.getDeadlineNanos());
         child.setPriority(model.getPriority(), CpuRank.selectServingRank(model.getPriority()));
         context.affinityUpdater().run();
@@ -308,6 +312,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
 
     /** {@code elapsedNanos} is the time since the previous check, without pauses of the worker. */
     void checkHealth(long elapsedNanos) {
+        progressClock.beginTick(elapsedNanos);
         if (state == State.STOPPED || (runner != null && runner.isProcessSuspended())) {
             stoppedNanos = 0;
             return;
@@ -318,11 +323,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             events.onMemoryPeak(Math.max(programBytes, memoryLimit.parsePeakBytes(status)));
         }
         stoppedNanos = ProcessTree.isStopped(status) ? stoppedNanos + elapsedNanos : 0;
-        loadingNanos += artifact == null ? 0 : elapsedNanos;
-        String cause = runner == null ? null : runner.checkRequests(elapsedNanos);
+        String cause = runner == null ? null : runner.checkRequests();
         if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
             cause = "the model process is stopped by a signal";
-        } else if (runner == null && loadingNanos > context.loadTimeout().toNanos()) {
+        } else if (runner == null && artifact != null && loadTimeout.countTick()) {
             cause = "the load has not finished within --load-timeout of "
                     + context.loadTimeout().toSeconds() + " s";
         }

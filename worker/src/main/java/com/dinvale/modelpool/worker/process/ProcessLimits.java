@@ -6,7 +6,7 @@ package com.dinvale.modelpool.worker.process;
  * @param tickNanos the period of the watchdog, whose timeouts run on a pause-aware clock
  * @param stoppedTimeoutNanos a process that something else has stopped for this long is hung
  * @param cancelTimeoutNanos a cancelled request keeps its slot for this long; most operators end sooner
- * @param overdueTimeoutNanos a request that can neither end nor be detached in this time is hung, even on a starved CPU
+ * @param overdueTimeoutNanos a request that can neither end nor be detached in this time on its {@link ProgressClock} is hung
  * @param maxDetachedCount requests that ignore their cancellation keep their memory, so their number is bounded
  * @param detachedTimeoutNanos and so is their age, by 1 to 2 times this, so that replicas are not all replaced at once
  * @param killTimeoutNanos a process gets this long to reap the program that it has started

@@ -33,6 +33,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final ProcessThrottle throttle;
     private final MemoryLimit memoryLimit;
     private final Suspension suspension;
+    private final ProgressClock progressClock;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
     private long deadlineNanos;
@@ -47,13 +48,15 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             List<RequestThread> threads,
             ProcessThrottle throttle,
             MemoryLimit memoryLimit,
-            Suspension suspension) {
+            Suspension suspension,
+            ProgressClock progressClock) {
         this.context = context;
         this.control = control;
         this.threads = threads;
         this.throttle = throttle;
         this.memoryLimit = memoryLimit;
         this.suspension = suspension;
+        this.progressClock = progressClock;
     }
 
     void setDeadlineNanos(long nanos) {
@@ -179,7 +182,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
      */
     private void detachOverdueRequests() {
         Queue<Request> overdue = new ArrayDeque<>(requests.stream()
-                .filter(request -> request.overdue && request.isAttached())
+                .filter(request -> request.isOverdue() && request.isAttached())
                 .limit(LIMITS.maxDetachedCount() - countDetached())
                 .toList());
         long spareCount = threads.size() - countDetached() - context.command().getSlotCount();
@@ -197,15 +200,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** Runs once per tick of the watchdog, unless the process is suspended. Returns why it is hung, if it is. */
     @Nullable
-    String checkRequests(long elapsedNanos) {
+    String checkRequests() {
         for (Request request : requests) {
-            if (request.overdue && request.thread.state != State.SUSPENDED) {
-                request.remainingNanos -= elapsedNanos;
-                if (request.remainingNanos < 0) {
-                    long overdueCount =
-                            requests.stream().filter(other -> other.overdue).count();
-                    return "the model process does not end " + overdueCount + " cancelled requests";
-                }
+            if (request.timeout != null && request.thread.state != State.SUSPENDED && request.timeout.countTick()) {
+                long overdueCount = requests.stream().filter(Request::isOverdue).count();
+                return "the model process does not end " + overdueCount + " cancelled requests";
             }
         }
         return null;
@@ -242,14 +241,21 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         final Completion<ByteBuf> completion;
         final long startNanos = context.loop().getNanos();
         long cpuNanos;
-        boolean overdue;
-        /** How much longer the request may run once it is overdue. */
-        long remainingNanos = LIMITS.overdueTimeoutNanos();
+        /** Null until the request is overdue. */
+        ProgressClock.@Nullable Timeout timeout;
 
         Request(RequestThread thread, ByteBuf input, Completion<ByteBuf> completion) {
             this.thread = thread;
             this.input = input;
             this.completion = completion;
+        }
+
+        boolean isOverdue() {
+            return timeout != null;
+        }
+
+        private void startTimeout(long nanos) {
+            timeout = progressClock.createTimeout(nanos, threadId -> threadId == thread.threadId);
         }
 
         boolean isAttached() {
@@ -291,21 +297,21 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
 
         private void checkCancelled() {
-            if (!requests.contains(this)) {
+            if (!requests.contains(this) || isOverdue()) {
                 return;
             }
             if (thread.state == State.SUSPENDED) {
                 context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
             } else {
-                overdue = true;
+                startTimeout(LIMITS.overdueTimeoutNanos());
                 detachOverdueRequests();
             }
         }
 
         void detach() {
             thread.state = State.DETACHED;
-            remainingNanos = ThreadLocalRandom.current()
-                    .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos());
+            startTimeout(ThreadLocalRandom.current()
+                    .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
             context.isolation().setAffinity(thread.threadId, new BitSet());
             context.affinityUpdater().run();
