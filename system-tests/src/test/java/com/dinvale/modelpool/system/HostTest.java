@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.transport.CertificateAuthority;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -40,7 +42,11 @@ class HostTest {
     }
 
     private CommandResult runHost(int hostNumber, String protocol) {
-        return TestCluster.runModelpool(
+        return runHost(hostNumber, protocol, directory.resolve("results/" + hostNumber));
+    }
+
+    private CommandResult runHost(int hostNumber, String protocol, Path outputDirectory, String... options) {
+        Stream<String> arguments = Stream.of(
                 "host",
                 SCENARIO,
                 "--name",
@@ -63,16 +69,24 @@ class HostTest {
                 "--size-scale",
                 "1/256",
                 "--output",
-                directory.resolve("results/" + hostNumber).toString());
+                outputDirectory.toString());
+        return TestCluster.runModelpool(
+                Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"grpc", "proxy"})
-    void historiesOfAllHostsGiveOneReport(String protocol) {
+    void historiesOfAllHostsGiveOneReportAndADuplicateHostIsRefused(String protocol) {
         new CertificateAuthority(directory.resolve("authority"));
         CompletableFuture<CommandResult> secondHost =
                 CompletableFuture.supplyAsync(() -> runHost(2, protocol), Thread::startVirtualThread);
+        Path dataDirectory = directory.resolve("results/2");
+        TestCluster.waitUntil("the second host's history", () -> Files.exists(dataDirectory.resolve("history.bin")));
+        CommandResult duplicate =
+                runHost(2, protocol, directory.resolve("duplicate"), "--data-dir", dataDirectory.toString());
         List.of(runHost(1, protocol), secondHost.join()).forEach(CommandResult::requireSuccess);
+        assertThat(duplicate.exitStatus()).isEqualTo(2);
+        assertThat(duplicate.errors()).contains("belongs to another run with the same --name and --start-at");
         JsonNode report = JsonMapper.shared()
                 .readTree(TestCluster.runModelpool(
                                 "check", "--json", directory.resolve("results").toString())

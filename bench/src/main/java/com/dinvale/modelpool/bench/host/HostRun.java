@@ -37,8 +37,11 @@ import com.dinvale.modelpool.launcher.NodeCommands;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import com.dinvale.modelpool.launcher.Polling;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -166,10 +169,7 @@ public final class HostRun {
     /** Runs this host's part, stops its nodes whatever happens, and returns whether the part was carried out as written. */
     public boolean runScenario(PrintStream output) {
         Path directory = LocalRun.createOutputDirectory(options.outputDirectory);
-        Path clusterDirectory = Directories.createDirectory(options.dataDirectory
-                .toAbsolutePath()
-                .normalize()
-                .resolve("cluster-" + options.name + "-" + options.startAtUnixS));
+        Path clusterDirectory = createClusterDirectory();
         NodeCommands commands = new NodeCommands(
                 Installation.getCurrent(),
                 RunPhases.createSpec(header, false, Map.of()),
@@ -204,6 +204,23 @@ public final class HostRun {
         output.println("Wrote " + directory.resolve(HistoryWriter.FILE_NAME)
                 + ". Collect every host's, and run: modelpool check DIR");
         return !context.hasErrors();
+    }
+
+    /** The creation is exclusive, because a run stops the nodes in its directory and deletes it when it ends. */
+    private Path createClusterDirectory() {
+        Path directory = Directories.createDirectory(
+                        options.dataDirectory.toAbsolutePath().normalize())
+                .resolve("cluster-" + options.name + "-" + options.startAtUnixS);
+        try {
+            return Files.createDirectory(directory);
+        } catch (FileAlreadyExistsException e) {
+            throw new InvalidInputException(
+                    directory + " belongs to another run with the same --name and --start-at;"
+                            + " choose another --start-at or --data-dir",
+                    e);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create directory " + directory + ": " + e, e);
+        }
     }
 
     private void followSchedule(
