@@ -21,6 +21,7 @@ from static_worker import format_header
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
 START_TIMEOUT_SECONDS = 90
+H2LOAD_TIMEOUT_SECONDS = 60
 Scenario = dict[str, Any]
 
 
@@ -105,8 +106,8 @@ def pin_command(cpus: list[int], command: Sequence[str | Path]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
 
-def run_command(command: Sequence[str | Path]) -> str:
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+def run_command(command: Sequence[str | Path], timeout_seconds: float | None = None) -> str:
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=timeout_seconds).stdout
 
 
 def find_modelpool(installation: Path | None = None) -> Path:

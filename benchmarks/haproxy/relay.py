@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import (
+    H2LOAD_TIMEOUT_SECONDS,
     Cpus,
     Server,
     Session,
@@ -120,7 +121,7 @@ def measure_relay(session: Session, server: Server, cpus: Cpus, request: Request
 
     def run_h2load(*arguments: str) -> tuple[int, int]:
         """Returns the number of replies with status 200, and the bytes of all replies' bodies."""
-        output = run_command(pin_command(cpus.load, [*command, *arguments]))
+        output = run_command(pin_command(cpus.load, [*command, *arguments]), H2LOAD_TIMEOUT_SECONDS)
         counts = re.search(r"status codes: (\d+) 2xx.*\((\d+)\) data", output, re.DOTALL)
         assert counts, output
         return int(counts[1]), int(counts[2])

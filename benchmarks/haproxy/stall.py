@@ -21,6 +21,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from harness import (
+    H2LOAD_TIMEOUT_SECONDS,
     Cpus,
     Server,
     Session,
@@ -126,7 +127,8 @@ def run_flood(session: Session, server: Server, cpus: Cpus, rate: int) -> str:
     command = ["h2load", "--h1", f"https://{server.http[0]}/v2/models/{INVOICE['name']}/infer", f"--data={body_file}"]
     command += [f"--header=authorization: {server.read_authorization()}", f"--clients={count}", f"--requests={count}"]
     command += [f"--rate={rate // 100}", "--rate-period=10ms", "--threads=2", "--connection-active-timeout=1s"]
-    statuses = re.findall(r"(\d+) [2-5]xx", run_command(pin_command(cpus.load[CLIENT_PROCESS_COUNT:], command)))
+    output = run_command(pin_command(cpus.load[CLIENT_PROCESS_COUNT:], command), H2LOAD_TIMEOUT_SECONDS)
+    statuses = re.findall(r"(\d+) [2-5]xx", output)
     return f"{sum(map(int, statuses)) / (time.monotonic() - start):.0f}"
 
 
