@@ -45,6 +45,7 @@ public final class LeaderCore implements AutoCloseable {
             LeaderHost host) {
         this.host = host;
         planner = new Planner(scheduler, term, host::sendAssignment);
+        planner.setExpectedWorkerCount(knownWorkers.size());
         planner.applyPolicy(policy);
         tracker = new Tracker(scheduler, random);
         registry = new WorkerRegistry(knownWorkers);

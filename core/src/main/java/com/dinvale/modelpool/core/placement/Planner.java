@@ -66,6 +66,7 @@ public final class Planner {
 
     private boolean discovering = true;
     private long lastDiscoveryNanos;
+    private int expectedWorkerCount;
 
     /** {@code output} sends an assignment to the worker with that id, after the policy that it relies on. */
     public Planner(Scheduler scheduler, long term, BiConsumer<String, Assignment> output) {
@@ -77,6 +78,11 @@ public final class Planner {
         models = new ModelTracker(state, events);
         startNanos = livenessClock.getNanos();
         nextPrefetchNanos = scheduler.getNanos();
+    }
+
+    /** {@code workerCount} is the size of the worker directory at the start of the term. */
+    public void setExpectedWorkerCount(int workerCount) {
+        expectedWorkerCount = workerCount;
     }
 
     public EventLog getEvents() {
@@ -135,8 +141,10 @@ public final class Planner {
         long termNanos = livenessClock.getNanos() - startNanos;
         lastDiscoveryNanos = discovering ? state.getNanos() : lastDiscoveryNanos;
         discovering = discovering && !isDiscoveryComplete(termNanos);
-        // Late workers must not delay an acknowledged change. Surplus loads are cancelled when they report.
-        if (discovering && termNanos < LIVENESS.discoveryNanos()) {
+        // A few late workers must not delay an acknowledged change. Surplus loads are cancelled when they report.
+        if (discovering
+                && (termNanos < LIVENESS.discoveryNanos()
+                        || state.getOccupancies().size() < LIVENESS.minDiscoveredShare() * expectedWorkerCount)) {
             return;
         }
         writer.startRound();

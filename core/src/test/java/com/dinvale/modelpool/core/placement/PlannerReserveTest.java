@@ -216,6 +216,29 @@ class PlannerReserveTest {
     }
 
     @Test
+    void newLeaderReplacesNothingWhileManyKnownWorkersAreJoining() {
+        startPool(200, createCritical(80, 80));
+        int loadCount = pool.loadCount;
+
+        pool.replaceLeader(10);
+        pool.advanceSeconds(7);
+
+        assertThat(pool.loadCount).isEqualTo(loadCount);
+    }
+
+    @Test
+    void newLeaderDoesNotWaitForDeadWorkers() {
+        startPool(200, createCritical(80, 80));
+        int loadCount = pool.loadCount;
+
+        pool.replaceLeader(1);
+        pool.listHolders("critical").subList(0, 60).forEach(SimulatedWorker::kill);
+        pool.advanceSeconds(3.7);
+
+        assertThat(pool.loadCount).isEqualTo(loadCount + 60);
+    }
+
+    @Test
     void criticalReserveComesFirstWhenSlotsAreShort() {
         startPool(3, createCritical(2, 2), pool.createModel("shared", Priority.STANDARD, 256, 20, 4, 3));
 

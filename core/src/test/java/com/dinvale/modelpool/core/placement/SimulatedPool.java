@@ -16,6 +16,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
@@ -215,7 +216,10 @@ final class SimulatedPool {
                 return scheduler.schedule(delayNanos, task);
             }
         };
-        return new LeaderCore(leaderScheduler, new Random(term), term, policy, List.of(), new Host());
+        List<WorkerAddress> directory = workersById.keySet().stream()
+                .map(id -> WorkerAddress.newBuilder().setWorkerId(id).build())
+                .toList();
+        return new LeaderCore(leaderScheduler, new Random(term), term, policy, directory, new Host());
     }
 
     private final class Host implements LeaderHost {

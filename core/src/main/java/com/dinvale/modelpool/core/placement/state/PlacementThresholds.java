@@ -16,6 +16,7 @@ public final class PlacementThresholds {
             /* reconnectNanos= */ 100 * MILLISECOND,
             /* discoveryNanos= */ 3500 * MILLISECOND,
             /* maxDiscoveryNanos= */ 14 * SECOND,
+            /* minDiscoveredShare= */ 0.85,
             /* joinGapNanos= */ 750 * MILLISECOND,
             /* propagationNanos= */ 200 * MILLISECOND);
     public static final Demand DEMAND = new Demand(
@@ -104,6 +105,8 @@ public final class PlacementThresholds {
      * @param discoveryNanos every live node has dialled a new leader or worker by then. With an election and a round,
      *     it must stay below the 5 s in which an acknowledged change is applied
      * @param maxDiscoveryNanos standby replicas and prefetches wait no longer for workers that keep joining
+     * @param minDiscoveredShare with less of the worker directory, all planning waits for them. It is below the 90%
+     *     that remain after the largest tolerated fault
      * @param joinGapNanos without a new worker for this long, no more are expected
      * @param propagationNanos gateways have learned of a ready replica by then
      */
@@ -116,6 +119,7 @@ public final class PlacementThresholds {
             long reconnectNanos,
             long discoveryNanos,
             long maxDiscoveryNanos,
+            double minDiscoveredShare,
             long joinGapNanos,
             long propagationNanos) {}
 

@@ -1,0 +1,293 @@
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.GatewaySpec;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.SourceRequest;
+import com.dinvale.modelpool.api.proto.TrackerRequest;
+import com.dinvale.modelpool.api.proto.TransferScheme;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.residency.ReplicaHost;
+import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.LeaderLink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Loads real controllers with the TLS links of many workers and gateways. A worker is a production {@link WorkerCore}
+ * whose loads and fetches are timers; a gateway renews its lease and reports Poisson demand. No request is served.
+ *
+ * <p>Arguments: a directory with the credentials in worker/ and gateway/; the controllers' link addresses; a file with
+ * one "model requests-per-second service-milliseconds" per line; a prefix for the ids; the numbers of workers and of
+ * gateways. A process has one handshake thread, so give it at most 500 workers. Four times a second it prints the Unix
+ * time in milliseconds, the connected workers, and the totals of lost sessions, replica changes and fetches.
+ */
+public final class SyntheticNodes {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long REPORT_NANOS = 50 * MILLISECOND;
+    private static final int WORKERS_PER_MACHINE = 16;
+    private static final AtomicInteger CONNECTED_COUNT = new AtomicInteger();
+    private static final AtomicInteger LOST_SESSION_COUNT = new AtomicInteger();
+    private static final AtomicInteger CHANGE_COUNT = new AtomicInteger();
+    private static final AtomicInteger FETCH_COUNT = new AtomicInteger();
+
+    private record Traffic(String model, double rate, double serviceMillis) {}
+
+    private SyntheticNodes() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        NodeLoop loop = new NodeLoop("nodes");
+        Transport workerTransport = new Transport(loop, new Security(Path.of(arguments[0], "worker"), false));
+        Transport gatewayTransport = new Transport(loop, new Security(Path.of(arguments[0], "gateway"), false));
+        List<Address> controllers =
+                Stream.of(arguments[1].split(",")).map(Address::parseAddress).toList();
+        List<Traffic> traffic = Files.readAllLines(Path.of(arguments[2])).stream()
+                .map(line -> line.split(" "))
+                .map(fields -> new Traffic(fields[0], Double.parseDouble(fields[1]), Double.parseDouble(fields[2])))
+                .toList();
+        String prefix = arguments[3];
+        for (int index = 0; index < Integer.parseInt(arguments[4]); index++) {
+            String id = prefix + "-worker-" + index;
+            String machineId = prefix + "-" + index / WORKERS_PER_MACHINE;
+            loop.execute(() -> new Worker(id, machineId, workerTransport, controllers));
+            // Spreads the heartbeats, as those of separate processes are.
+            Thread.sleep(5);
+        }
+        for (int index = 0; index < Integer.parseInt(arguments[5]); index++) {
+            String id = prefix + "-gateway-" + index;
+            loop.execute(() -> new Gateway(id, traffic, gatewayTransport, controllers));
+        }
+        while (true) {
+            Thread.sleep(250 - System.currentTimeMillis() % 250);
+            System.out.printf(
+                    "%d %s %s %s %s%n",
+                    System.currentTimeMillis(), CONNECTED_COUNT, LOST_SESSION_COUNT, CHANGE_COUNT, FETCH_COUNT);
+        }
+    }
+
+    private static final class Worker implements LeaderLink.Listener, ReplicaHost<String>, Payloads<String> {
+        private final NodeLoop loop;
+        private final NodeHello hello;
+        private final WorkerCore<String> core;
+        private final LeaderLink link;
+        private final Set<String> cachedDigests = new HashSet<>();
+
+        Worker(String id, String machineId, Transport transport, List<Address> controllers) {
+            loop = transport.getLoop();
+            WorkerSpec spec = WorkerSpec.newBuilder()
+                    .setLinkAddress(id + ".invalid:1")
+                    .setArtifactAddress(id + ".invalid:2")
+                    .setSlotCount(2)
+                    .setMemoryBytes(3L << 30)
+                    .setMaxModels(3)
+                    // Four times the memory, at the scale of the artifacts of write_pool.py.
+                    .setCacheBytes(192 << 10)
+                    .setMachineId(machineId)
+                    .setMachineCpuCount(2)
+                    .build();
+            hello = NodeHello.newBuilder()
+                    .setNodeId(id)
+                    .setIncarnation(ThreadLocalRandom.current().nextLong())
+                    .setWorker(spec)
+                    .build();
+            link = new LeaderLink(transport, controllers, this);
+            core = new WorkerCore<>(id, spec, loop, this, this, this::sendReport);
+        }
+
+        private boolean sendReport(WorkerReport report) {
+            return link.send(NodeMessage.newBuilder().setWorkerReport(report));
+        }
+
+        private void sendTrackerRequest(TrackerRequest.Builder request) {
+            link.send(NodeMessage.newBuilder().setTracker(request));
+        }
+
+        @Override
+        public NodeHello createHello() {
+            return hello;
+        }
+
+        @Override
+        public long getPolicyRevision() {
+            return core.getPolicy().getRevision();
+        }
+
+        @Override
+        public void onWelcome(Welcome welcome) {
+            CONNECTED_COUNT.incrementAndGet();
+            core.onLeaderWelcome();
+            sendTrackerRequest(TrackerRequest.newBuilder().addAllCachedDigests(cachedDigests));
+        }
+
+        @Override
+        public void onLeaderLost() {
+            CONNECTED_COUNT.decrementAndGet();
+            LOST_SESSION_COUNT.incrementAndGet();
+        }
+
+        @Override
+        public void onLeaderMessage(ControllerMessage message) {
+            if (message.hasPolicyExcerpt()) {
+                core.applyPolicyExcerpt(message.getPolicyExcerpt());
+            } else if (message.hasAssignment()) {
+                CHANGE_COUNT.addAndGet(message.getAssignment().getReplicasCount()
+                        + message.getAssignment().getEvictionsCount());
+                core.applyAssignment(message.getAssignment());
+            }
+        }
+
+        private void fetchArtifact(String digest, boolean prefetch, Runnable onFetched) {
+            if (cachedDigests.contains(digest)) {
+                loop.execute(onFetched);
+                return;
+            }
+            sendTrackerRequest(TrackerRequest.newBuilder()
+                    .addFetches(SourceRequest.newBuilder()
+                            .setDigest(digest)
+                            .setScheme(TransferScheme.CHAIN)
+                            .setPrefetch(prefetch)));
+            loop.schedule(200 * MILLISECOND, () -> {
+                FETCH_COUNT.incrementAndGet();
+                cachedDigests.add(digest);
+                sendTrackerRequest(TrackerRequest.newBuilder().addCachedDigests(digest));
+                onFetched.run();
+            });
+        }
+
+        @Override
+        public void prefetchArtifact(ApprovedArtifact artifact) {
+            fetchArtifact(artifact.getDigest(), true, () -> {});
+        }
+
+        @Override
+        public Instance<String> createInstance(
+                ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
+            return new Instance<>() {
+                @Override
+                public void startProcess() {
+                    fetchArtifact(artifact.getDigest(), false, () -> {
+                        events.onLoading();
+                        loop.schedule(
+                                3000 * MILLISECOND,
+                                () -> events.onReady(ModelSignature.getDefaultInstance(), 20 * MILLISECOND));
+                    });
+                }
+
+                @Override
+                public void stopProcess() {
+                    loop.schedule(20 * MILLISECOND, events::onExited);
+                }
+
+                @Override
+                public Execution execute(int slotIndex, String input, Completion<String> completion) {
+                    throw new UnsupportedOperationException("a synthetic worker has no dispatch link");
+                }
+
+                @Override
+                public void probe(Runnable onReply) {
+                    loop.execute(onReply);
+                }
+            };
+        }
+
+        @Override
+        public int getByteCount(String payload) {
+            return payload.length();
+        }
+
+        @Override
+        public void release(String payload) {}
+    }
+
+    private static final class Gateway implements LeaderLink.Listener {
+        private final NodeHello hello;
+        private final LeaderLink link;
+        private PolicySnapshot policy = PolicySnapshot.NONE;
+
+        Gateway(String id, List<Traffic> traffic, Transport transport, List<Address> controllers) {
+            hello = NodeHello.newBuilder()
+                    .setNodeId(id)
+                    .setIncarnation(ThreadLocalRandom.current().nextLong())
+                    .setGateway(GatewaySpec.newBuilder().setLinkAddress(id + ".invalid:1"))
+                    .build();
+            link = new LeaderLink(transport, controllers, this);
+            transport.getLoop().scheduleRepeating(REPORT_NANOS, () -> reportDemand(traffic));
+            transport.getLoop().scheduleRepeating(500 * MILLISECOND, this::renewLease);
+        }
+
+        private void renewLease() {
+            link.send(NodeMessage.newBuilder()
+                    .setLease(LeaseRequestMessage.newBuilder()
+                            .setIncarnation(hello.getIncarnation())
+                            .setLinkAddress(hello.getGateway().getLinkAddress())
+                            .setAppliedRevision(policy.getRevision())
+                            .setRenewalNanos(System.nanoTime())));
+        }
+
+        private void reportDemand(List<Traffic> traffic) {
+            DemandReport.Builder report = DemandReport.newBuilder().setIntervalNanos(REPORT_NANOS);
+            for (Traffic entry : traffic) {
+                int count = drawPoisson(entry.rate() * REPORT_NANOS / 1e9);
+                if (count > 0) {
+                    report.addModels(ModelDemand.newBuilder()
+                            .setModel(entry.model())
+                            .setOfferedCount(count)
+                            .setServiceNanos((long) (entry.serviceMillis() * MILLISECOND)));
+                }
+            }
+            link.send(NodeMessage.newBuilder().setDemandReport(report));
+        }
+
+        private static int drawPoisson(double mean) {
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            int count = 0;
+            for (double sum = random.nextExponential(); sum < mean; sum += random.nextExponential()) {
+                count++;
+            }
+            return count;
+        }
+
+        @Override
+        public NodeHello createHello() {
+            return hello;
+        }
+
+        @Override
+        public long getPolicyRevision() {
+            return policy.getRevision();
+        }
+
+        @Override
+        public void onWelcome(Welcome welcome) {
+            renewLease();
+        }
+
+        @Override
+        public void onLeaderMessage(ControllerMessage message) {
+            if (message.hasPolicyUpdate()) {
+                policy = policy.applyUpdate(message.getPolicyUpdate());
+            }
+        }
+    }
+}
