@@ -97,12 +97,11 @@ public final class ControllerNode implements RunningNode {
                 request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
                         ? leaderEndpoint.handleForwarded(request.getBody())
                         : peerHandler.handleRequest(request));
-        Transport.Listener linkListener = LinkProtocol.createControl()
+        LinkProtocol.createControl()
                 .listen(
                         transport,
                         node.getListenAddress(settings.linkPort()),
                         () -> new NodeConnection(loop, this::handleHello));
-        transport.moveToHandshakeLoop(linkListener);
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
                 node.getListenAddress(node.httpPort()),
