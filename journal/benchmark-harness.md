@@ -48,6 +48,16 @@ On two cores, `smoke` failed in the test suite: 17 JVMs start together, and the 
 So `bench` and `demo` give those nodes C1 only on up to four CPUs. `up` does not, because its cluster may live long enough for C2 to pay.
 Three later runs of `smoke` on two cores passed, with receipt p99s of 77, 99 and 115 ms.
 
+A later violation of P6 beside other load did not recur at 7d04864. All eight runs on two CPUs of a shared machine passed; they did not alternate:
+
+| | Receipt p99, ms | Gateways' cores |
+|---|---|---|
+| Defaults | 59, 62, 63, 64 | 0.55 to 0.58 |
+| Beside a spinning process on the same CPUs | 87, 89 | 0.41 to 0.42 |
+| `MODELPOOL_WARM_UP_LIMIT=0s` | 69, 69 | 0.27 to 0.28 |
+
+The gateways' background warm-up takes 0.3 cores during the run. It stays on, because the latency was no better without it.
+
 ## A host that withholds CPU time
 
 Dense runs on a shared virtual machine measure its host. With 30 to 55% of the CPU time stolen, `month-end` answered 68.5% of the receipts in time

@@ -30,3 +30,22 @@ One operator can run for minutes, and a program may ignore its connection.
 
 An ONNX loop that never ends, sent once, once more, and three times in 0.4 s to a critical model with ten replicas at 150 requests/s: no replica
 was killed, and no other request missed (p99 13 to 14 ms for 10 ms of compute; one run on a busy machine).
+
+## Timeouts on a starved CPU
+
+Removing the CPU samples was wrong. In the dense tier, workers killed healthy pinned replicas with "the model process does not end 3 cancelled
+requests": the 10 s were real time, in which the process was runnable but got no CPU. Now the timeouts of overdue requests, detached requests
+and loads run on `ProgressClock`. A tick counts as the operation's CPU time, or as the tick less the longest wait of any thread for a CPU, whichever is more.
+
+| Option (none of these was built) | Why not |
+|---|---|
+| CPU time only | A deadlock never expires |
+| Real time less the wait in `schedstat` | The kernel adds a wait only when it ends. So a runnable thread without a voluntary context switch counts as waiting whenever it did not run |
+| The wait of the request's thread only | It may be blocked on the control thread, a safepoint or a program |
+| The longest wait only | One starved detached thread would protect a spinning one |
+
+The first tenth of a timeout is real time, so normal operations cause no sample. The 50 ms until a detachment remain real time, because they free a slot.
+
+Two tests starve a spinning `SCHED_IDLE` program, for 13 s in a request and for 7 s in a load with a timeout of 4 s. 7d04864 killed both; now each is killed
+only once it has the CPU. The load test first failed with the fix too, and passed once its program set its affinity in a loop, since the model process sets it as well.
+The dense tier was not repeated for this entry.
