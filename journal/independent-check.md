@@ -404,3 +404,26 @@ Every hunk that removes a line from a test was read, except in the benchmarks. T
 The rest are as strict. The leaf test's 136 leaves are still the exact capacity, because four store readers serve none. `ColdStartTest` and `PlannerDemandTest` have the same budget with half the CPUs.
 `VerifiedImageTest` and `StartPermitTest` cover every case of the tests that they replace. `PauseAwareClockTest`, `ConnectionPlacementTest` and `EarlyAdmissionTest` assert the new behaviour exactly,
 `ArchitectureTest` lost its exemptions, and three tests were deleted with their mechanisms.
+
+## The final code of 0.3.0
+
+Every run is on a8de2c1, and is listed. Up to three ran at once, on 10 CPUs each, beside CI, at a load average of up to 25. No check was changed.
+
+| Run | Seed | Record | Verdict |
+|---|---|---|---|
+| `run.py`, plaintext | 71 | 126,394 requests, 554 changes; P2 p99 42 ms; longest P4 lag 0.57 s | All hold |
+| `run.py`, plaintext | 72 | 126,895 requests, 544 changes; 42 ms; 0.53 s | All hold |
+| `deployed.py`: TLS, the proxy, ONNX and `process` | 73 | 17,600 requests, 366 preemptions before the first fault; 3,877 of 3,877 critical results, p99 64 ms | All hold |
+| One-off: the leader, disk and random phases of `run.py` with TLS, over HTTP/1.1 | 74 | 43,105 requests, 176 changes; longest P4 lag 0.22 s | Nine of the ten general checks hold. **"P3 refusals" fails** with no sample: it reads only the surge phase, which the script omitted |
+
+These findings come from reading the changes since 80825f6. None was reproduced, and none gives a wrong answer. Finding 32 did not recur, but remains open.
+
+| | Finding |
+|---|---|
+| 37 | While workers keep joining and under 85% of the directory, dead workers included, have connected, a new leader plans nothing for up to 14 s. The policy still spreads, but the loads of an acknowledged reserve can miss P4's 5 s, and `docs/placement.md` promises 3.5 s. `workersThatKeepJoiningDoNotDelayAnAcknowledgedReserve` passes because its whole directory reconnects at once |
+| 38 | After failed handshakes, a node waits up to 4 s, not 0.5 s, before it dials any controller. That exceeds the 3.5 s in which `discoveryNanos` assumes that every live node has dialled, and the 750 ms without a join that end the wait of finding 37. These runs are too small to reach the limit of 256 handshakes |
+| 39 | Each gateway has an overdraft of its own, so the pool's can be a whole `burst`. `docs/quotas.md` says "one more share" |
+| 40 | `ProgressClock` has no limit in real time: any starved thread of the process stops the timeout of a deadlocked load or request. That is intended, but `--load-timeout` is no longer the "longest time" |
+| 41 | In the dense tier with small payloads, each gateway has one CPU and shares two, the generator has 2 instead of 3, and the workers 22 instead of 19. The figures of 80825f6 are from the earlier layout |
+
+No test was weakened. `CpuLayoutTest` follows the new layout, but its counts do not distinguish shared CPUs from a gateway's own. `upgrade.py` and `cache_files.py` were not repeated.
