@@ -49,3 +49,8 @@ planning had 121; the tracker had 94. Nothing was changed.
 - While known workers are still joining, plan only the models whose policy has changed. That would replace the share.
 - Bound the time of a whole round; today only its searches are bounded.
 - Confirm with real workers.
+
+## An acknowledged change ends the wait
+
+The independent check noticed that the wait could delay the loads of an acknowledged change beyond P4's 5 s. A change in the new term now ends it,
+at the price of the needless replica changes. One that the previous leader acknowledged, but died before planning, still waits.

@@ -28,6 +28,7 @@ public final class LeaderCore implements AutoCloseable {
     private static final long LOST_WORKER_RETENTION_NANOS = 3_600_000_000_000L;
 
     private final LeaderHost host;
+    private final long initialRevision;
     private final Planner planner;
     private final Tracker tracker;
     private final WorkerRegistry registry;
@@ -44,6 +45,7 @@ public final class LeaderCore implements AutoCloseable {
             List<WorkerAddress> knownWorkers,
             LeaderHost host) {
         this.host = host;
+        initialRevision = policy.getRevision();
         planner = new Planner(scheduler, term, host::sendAssignment);
         planner.setExpectedWorkerCount(knownWorkers.size());
         planner.applyPolicy(policy);
@@ -62,6 +64,10 @@ public final class LeaderCore implements AutoCloseable {
 
     /** Receives each committed policy, once it has been sent to the nodes. */
     public void applyPolicy(PolicySnapshot policy) {
+        if (policy.getRevision() > initialRevision) {
+            // The loads of an acknowledged change must not wait for the worker directory.
+            planner.setExpectedWorkerCount(0);
+        }
         planner.applyPolicy(policy);
     }
 

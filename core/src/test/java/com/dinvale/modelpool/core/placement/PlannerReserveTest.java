@@ -227,6 +227,19 @@ class PlannerReserveTest {
     }
 
     @Test
+    void acknowledgedChangeDoesNotWaitForManyJoiningWorkers() {
+        startPool(200, createCritical(80, 80));
+        int loadCount = pool.loadCount;
+
+        pool.replaceLeader(10);
+        pool.advanceSeconds(1);
+        pool.addModels(createCritical(90, 90));
+        pool.advanceSeconds(3);
+
+        assertThat(pool.loadCount).isGreaterThan(loadCount);
+    }
+
+    @Test
     void newLeaderDoesNotWaitForDeadWorkers() {
         startPool(200, createCritical(80, 80));
         int loadCount = pool.loadCount;
