@@ -1,6 +1,6 @@
-# The frozen commit 80825f6 in the dense tier
+# The last commits of 0.3.0 in the dense tier
 
-`month-end` met every goal in all six runs, with and without TLS. The production scenarios ran on a host that withheld CPU time in
+The last section has every scenario at a8de2c1. At 80825f6, `month-end` met every goal in all six runs, with and without TLS. The production scenarios ran on a host that withheld CPU time in
 eight of nine runs. Those eight missed goals, and four violated promises. The ninth, `gateway-faults`, met every goal.
 On another machine, `month-end-production` met every goal over gRPC and REST.
 
@@ -110,3 +110,52 @@ and the generator three, of which they used 1.7 of 8 and 0.85 of 3. With small p
 |---|---|---|
 | `policy-change`, seed 2: receipts missed; worst second, ms (0.9 stolen cores in both) | 204; **inf** | 5; 142 |
 | `restart-storm`: first invoice window; worst second, ms (2.0 stolen cores with 22) | **4,840**; **96** (at 4f9ac14, which differs) | **4,946**; **100** |
+
+## Every scenario at a8de2c1
+
+With the new CPU layout. The first four scenarios ran on machines with steady CPUs and touched memory, the others one after another on the third machine.
+No run violated a promise, and none was discarded. The goals are the scenarios' `expect`.
+
+| Scenario | Seed | Receipt p99 / worst second, ms | In time, % | Invoices/s by window | Small models' p99, ms | Mean stolen cores |
+|---|---|---|---|---|---|---|
+| `month-end` | 1 | 35.6 / 63.2 | 100 | 5,228; 5,244 | 27.8 | 0.0 |
+| `month-end` | 2 | 35.5 / 59.8 | 100 | 5,232; 5,246 | 27.2 | 0.0 |
+| `month-end` | 3 | 35.5 / 63.2 | 100 | 5,232; 5,248 | 27.5 | 0.0 |
+| `month-end --tls` | 1 | 37.2 / 62.1 | 100 | 5,214; 5,239 | 29.8 | 0.0 |
+| `month-end --tls` | 2 | 37.2 / 68.9 | 100 | 5,217; 5,239 | 30 | 0.0 |
+| `month-end --tls` | 3 | 36.8 / **77.8** | 100 | 5,180; 5,238 | 31.6 | 0.0 |
+| `month-end-standby` | 1 | 35.6 / 55.4 | 100 | 5,571; 5,242 | 27.1 | 0.0 |
+| `month-end-standby` | 2 | 35.5 / 63.4 | 100 | 5,592; 5,242 | 27 | 0.0 |
+| `month-end-standby` | 3 | 35.5 / 58.4 | 100 | 5,647; 5,244 | 26.3 | 0.0 |
+| `long-tail` | 1 | 35.8 / 46.9 | 100 | 2,999 | 2,417 | 0.0 |
+| `long-tail` | 2 | 36 / **96.3** | 100 | 3,009 | 2,469 | 0.0 |
+| `long-tail` | 3 | 35.4 / 50.4 | 100 | 3,004 | 2,341 | 0.0 |
+| `month-end-lean` | 1 | 35.6 / **79.8** | 100 | 5,750; 6,003 | 32.1 | 0.2 |
+| `month-end-lean` | 2 | 36.4 / **78.5** | 100 | 5,733; 6,032 | 33.9 | 0.7 |
+| `month-end-empty-disks` | 1 | 36.7 / 59.9 | 100 | 4,933; 5,241 | 30.1 | 0.6 |
+| `month-end-empty-disks` | 2 | 39.1 / **85.2** | 100 | **4,258**; 5,246 | 41.6 | 1.1 |
+| `no-room` | 1 | 35.7 / **107** | 100 | 1,820; 1,510 | 30.3 | 1.0 |
+| `no-room` | 2 | 34.7 / **79.4** | 100 | 1,826; 1,517 | 27.3 | 0.6 |
+| `policy-change` | 1 | 36 / 132 | 99.999 | 3,982 | 31.6 | 0.5 |
+| `policy-change` | 2 | 37.9 / 144 | 99.998 | 3,983 | 34.8 | 1.8 |
+| `retry-storm` | 1 | 37.3 / 47.8 | 100 | 5,518; 4,013 | 30.3 | 0.2 |
+| `retry-storm` | 2 | 37.3 / 44.6 | 100 | 5,516; 3,983 | 29.2 | 0.6 |
+| `reload-storm` | 1 | **41.9** / **over 1% missed** | **99.974** | **4,669**; 5,452 | 43.6 | 1.6 |
+| `reload-storm` | 2 | 37.6 / **77.7** | 100 | 5,001; 5,515 | 35.8 | 0.9 |
+| `reload-storm` | 3 | 36.1 / **103** | 99.999 | 5,178; 5,522 | 32.8 | 0.3 |
+| `restart-storm` | 1 | 37 / **128** | 99.999 | 5,101; 5,519 | 41.4 | 0.6 |
+| `restart-storm` | 2 | 36.2 / **96.2** | 99.999 | 5,262; 5,518 | 36 | 0.3 |
+| `restart-storm` | 3 | 36.3 / **73** | 100 | 5,099; 5,519 | 34.8 | 0.5 |
+| `month-end-production --scale 0.25` | 1 | 38.9 / 75.4 | 100 | 1,282; 1,299 | 30.9 | 0.2 |
+| `month-end-production --scale 0.25` | 2 | **54.2** / 79 | 100 | 1,269; 1,270 | 40.8 | 1.9 |
+| `month-end-production --scale 0.25 --protocol rest` | 1 | 41 / 75.2 | 100 | 1,295; 1,304 | 30.7 | 0.8 |
+| `month-end-production --scale 0.25 --protocol rest` | 2 | 39.1 / 76.1 | 100 | 1,290; 1,295 | 35.4 | 0.5 |
+| `gateway-faults --scale 0.25` | 1 | 45.7 / 100 | 100 | 1,246 | 42.8 | 0.3 |
+| `gateway-faults --scale 0.25` | 2 | 44.3 / 115 | 100 | 1,242 | 49.4 | 0.5 |
+
+- A further `reload-storm`, seed 1, on a machine without stolen cores had 37.0 / **87.6** ms, 99.999%, and 5,238 and 5,521 invoices/s. So its window
+  depends on the host, but the second of the kill misses everywhere.
+- `long-tail` missed in second 0, before any fault or surge. That second is also high in several other runs (55 to 69 ms). I suspect the harness's start of the measurement; it was not traced.
+- `month-end --tls`, seed 3, missed in the second of the faults. The p99 with TLS is 1 ms above that of the earlier layout, and the generator's lag is 2.2 to 2.5 ms at p99.
+- `month-end` alternated with the baseline 505fc5c, under that commit's own generator. The baseline had a receipt p99 of 59.2, 82.4 and 60.6 ms, 99.69, 99.65 and 99.73% in time,
+  and violated P6 each time. Its invoice goodput of zero is [a defect](baseline.md).

@@ -427,3 +427,5 @@ These findings come from reading the changes since 80825f6. None was reproduced,
 | 41 | In the dense tier with small payloads, each gateway has one CPU and shares two, the generator has 2 instead of 3, and the workers 22 instead of 19. The figures of 80825f6 are from the earlier layout |
 
 No test was weakened. `CpuLayoutTest` follows the new layout, but its counts do not distinguish shared CPUs from a gateway's own. `upgrade.py` and `cache_files.py` were not repeated.
+
+Since then, a policy change ends the wait of finding 37 ([leader-failover.md](leader-failover.md)), and the docs describe 39 and 40.

@@ -89,3 +89,9 @@ The second run has both changes above, and lasted 20 s longer. The small pools r
 - Ten pools of 400 were meant to run at once. Pools that shared a first host and a start time also shared a directory, so four completed.
 - The first local dense run inherited an affinity of 12 CPUs, which left four for 400 workers. It violated P2 and P6, and says nothing about the tier.
 - `policy-change` began with 103 GiB still to prefetch: beside 4,000 invoices a second, prefetches yield, and moved only 2 GiB/s in all.
+
+## After the freeze
+
+a8de2c1 adds four fixes to 80825f6: the overdraft and the backoff above, [timeouts that stop while a model waits for a CPU](cancellation.md), and
+[a new leader that waits for its workers](leader-failover.md). The dense tier and the independent check were repeated on it; the runs on separate machines were not.
+The release differs from a8de2c1 only in that a policy change ends the leader's wait.
