@@ -132,14 +132,19 @@ No run violated a promise, and none was discarded. The goals are the scenarios' 
 | `long-tail` | 3 | 35.4 / 50.4 | 100 | 3,004 | 2,341 | 0.0 |
 | `month-end-lean` | 1 | 35.6 / **79.8** | 100 | 5,750; 6,003 | 32.1 | 0.2 |
 | `month-end-lean` | 2 | 36.4 / **78.5** | 100 | 5,733; 6,032 | 33.9 | 0.7 |
+| `month-end-lean` | 3 | 36.1 / **84.6** | 100 | 5,738; 6,010 | 33.3 | 0.2 |
 | `month-end-empty-disks` | 1 | 36.7 / 59.9 | 100 | 4,933; 5,241 | 30.1 | 0.6 |
 | `month-end-empty-disks` | 2 | 39.1 / **85.2** | 100 | **4,258**; 5,246 | 41.6 | 1.1 |
+| `month-end-empty-disks` | 3 | 35.5 / **72.2** | 100 | **4,719**; 5,258 | 33.5 | 0.2 |
 | `no-room` | 1 | 35.7 / **107** | 100 | 1,820; 1,510 | 30.3 | 1.0 |
 | `no-room` | 2 | 34.7 / **79.4** | 100 | 1,826; 1,517 | 27.3 | 0.6 |
+| `no-room` | 3 | 34.8 / 54.3 | 100 | 1,830; 1,515 | 27.4 | 0.4 |
 | `policy-change` | 1 | 36 / 132 | 99.999 | 3,982 | 31.6 | 0.5 |
 | `policy-change` | 2 | 37.9 / 144 | 99.998 | 3,983 | 34.8 | 1.8 |
+| `policy-change` | 3 | 36.3 / 121 | 100 | 3,997 | 31 | 0.8 |
 | `retry-storm` | 1 | 37.3 / 47.8 | 100 | 5,518; 4,013 | 30.3 | 0.2 |
 | `retry-storm` | 2 | 37.3 / 44.6 | 100 | 5,516; 3,983 | 29.2 | 0.6 |
+| `retry-storm` | 3 | 36.9 / 48.5 | 100 | 5,519; 4,006 | 28.6 | 0.2 |
 | `reload-storm` | 1 | **41.9** / **over 1% missed** | **99.974** | **4,669**; 5,452 | 43.6 | 1.6 |
 | `reload-storm` | 2 | 37.6 / **77.7** | 100 | 5,001; 5,515 | 35.8 | 0.9 |
 | `reload-storm` | 3 | 36.1 / **103** | 99.999 | 5,178; 5,522 | 32.8 | 0.3 |
@@ -148,10 +153,13 @@ No run violated a promise, and none was discarded. The goals are the scenarios' 
 | `restart-storm` | 3 | 36.3 / **73** | 100 | 5,099; 5,519 | 34.8 | 0.5 |
 | `month-end-production --scale 0.25` | 1 | 38.9 / 75.4 | 100 | 1,282; 1,299 | 30.9 | 0.2 |
 | `month-end-production --scale 0.25` | 2 | **54.2** / 79 | 100 | 1,269; 1,270 | 40.8 | 1.9 |
+| `month-end-production --scale 0.25` | 3 | 36.9 / 51.9 | 100 | 1,294; 1,304 | 29.3 | 0.1 |
 | `month-end-production --scale 0.25 --protocol rest` | 1 | 41 / 75.2 | 100 | 1,295; 1,304 | 30.7 | 0.8 |
 | `month-end-production --scale 0.25 --protocol rest` | 2 | 39.1 / 76.1 | 100 | 1,290; 1,295 | 35.4 | 0.5 |
+| `month-end-production --scale 0.25 --protocol rest` | 3 | 37.2 / 48.6 | 100 | 1,288; 1,298 | 31.6 | 0.1 |
 | `gateway-faults --scale 0.25` | 1 | 45.7 / 100 | 100 | 1,246 | 42.8 | 0.3 |
 | `gateway-faults --scale 0.25` | 2 | 44.3 / 115 | 100 | 1,242 | 49.4 | 0.5 |
+| `gateway-faults --scale 0.25` | 3 | 40.9 / 111 | 100 | 1,251 | 42.2 | 0.3 |
 
 - A further `reload-storm`, seed 1, on a machine without stolen cores had 37.0 / **87.6** ms, 99.999%, and 5,238 and 5,521 invoices/s. So its window
   depends on the host, but the second of the kill misses everywhere.
