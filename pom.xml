@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
   <description>A shared model-serving pool with per-model quotas and reserves</description>
   <modules>
+    <module>testing</module>
     <module>api</module>
     <module>core</module>
     <module>transport</module>

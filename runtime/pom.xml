@@ -23,5 +23,11 @@
       <artifactId>onnxruntime</artifactId>
       <version>1.32.0</version>
     </dependency>
+    <dependency>
+      <groupId>com.dinvale.modelpool</groupId>
+      <artifactId>modelpool-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
