@@ -127,6 +127,19 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<ReplicatedState> readState() {
+        RollbackDetector detector = sessions.getRollbackDetector();
+        return trackOperation(detector.awaitFirstCheck())
+                .thenCompose(_ -> readLog())
+                .thenApply(confirmed -> {
+                    if (!detector.getCause().isEmpty()) {
+                        throw new AdminException(503, detector.getCause());
+                    }
+                    return confirmed;
+                });
+    }
+
+    /** A linearizable read of the log, which may itself have lost changes. */
+    private CompletableFuture<ReplicatedState> readLog() {
         return trackOperation(member.confirmLeadership(raftTerm)).thenApply(_ -> {
             refreshState();
             if (state.message().hasSuccessor()) {
@@ -219,7 +232,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
 
     @Override
     public CompletableFuture<PolicySnapshot> readLinearizable() {
-        return readState().thenApply(ReplicatedState::policy);
+        return readLog().thenApply(ReplicatedState::policy);
     }
 
     @Override

@@ -4,9 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
-import com.dinvale.modelpool.controller.raft.RaftMember;
 import com.dinvale.modelpool.core.policy.Author;
-import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.HttpReply;
@@ -17,6 +15,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's HTTP port. Paths under {@code /v1/} need a token, and all but the local routes go to the leader. */
 public final class AdminServer implements HttpHandler {
     private static final String BEARER = "Bearer ";
-    /** The limit for a token that this controller does not know; it may be new, so the leader validates it. */
+    /** A larger body is read only after its token has been checked. */
     private static final int MAX_UNVERIFIED_BODY_BYTES = 64 << 10;
 
     private final RootToken rootToken;
@@ -54,24 +53,29 @@ public final class AdminServer implements HttpHandler {
     }
 
     @Override
-    public @Nullable FullHttpResponse checkHead(HttpRequest head) {
+    public CompletableFuture<Optional<FullHttpResponse>> checkHead(HttpRequest head) {
         ByteString hash = findTokenHash(head.headers());
         boolean largeBody = HttpUtil.isTransferEncodingChunked(head)
                 || HttpUtil.getContentLength(head, 0L) > MAX_UNVERIFIED_BODY_BYTES;
         if (hash == null && (largeBody || head.uri().startsWith("/v1/"))) {
-            return createRefusal(new AdminException(401, "the header 'Authorization: Bearer TOKEN' is required"));
+            return CompletableFuture.completedFuture(
+                    createRefusal(new AdminException(401, "the header 'Authorization: Bearer TOKEN' is required")));
         }
-        if (hash != null
-                && largeBody
-                && !rootToken.matchesHash(hash)
-                && LeaderEndpoint.findToken(hash, findLocalState()) == null) {
-            return createRefusal(createUnknownTokenFailure());
+        if (hash == null || !largeBody) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        return null;
+        return CompletableFuture.runAsync(
+                        () -> {
+                            if (!rootToken.matchesHash(hash)) {
+                                checkNamedToken(hash);
+                            }
+                        },
+                        executor)
+                .handle((_, failure) -> failure == null ? Optional.empty() : createRefusal(failure));
     }
 
-    private FullHttpResponse createRefusal(AdminException failure) {
-        return createResponse(Replies.convertFailure(failure));
+    private Optional<FullHttpResponse> createRefusal(Throwable failure) {
+        return Optional.of(createResponse(Replies.convertFailure(failure)));
     }
 
     @Override
@@ -101,7 +105,7 @@ public final class AdminServer implements HttpHandler {
                 && builder.getIfMatch().isBlank()) {
             throw new InvalidInputException("If-Match is empty; expected a revision");
         }
-        rootToken.reloadToken();
+
         ForwardedCall forwarded = (rootToken.matchesHash(tokenHash)
                         ? builder.setRootToken(true)
                         : builder.setTokenSha256(tokenHash))
@@ -109,41 +113,53 @@ public final class AdminServer implements HttpHandler {
         if (localRoutes.findRoute(forwarded.getMethod(), call.uri()) != null) {
             return runLocalRoute(forwarded);
         }
-        ForwardedReply reply = forwarder.forwardCall(forwarded);
+        return forwardCall(forwarded);
+    }
+
+    private ForwardedReply forwardCall(ForwardedCall call) {
+        ForwardedReply reply = forwarder.forwardCall(call);
+        if (reply.getStatus() == 401 && !rootToken.isUsable()) {
+            throw new AdminException(
+                    503,
+                    "nothing has changed; the bearer token is not a named token, and this controller cannot read its --admin-token-file; see its log");
+        }
         if (reply.getStatus() == 0) {
-            authorizeLocally(forwarded);
             String cause = supervisor.getNotReadyCause();
             throw new AdminException(
                     503,
                     "no leader has taken the request, so nothing has changed: "
-                            + (cause.isEmpty() ? "the leader does not answer" : cause));
+                            + (cause.isEmpty() ? "the leader does not answer" : cause)
+                            + (call.getRootToken()
+                                    ? ""
+                                    : "; this controller has not caught up with a leader, so it can check only the token of its --admin-token-file"));
         }
         return reply;
     }
 
-    /** Without a quorum a named token may be stale, so it is not enough to replace the cluster's state. */
+    /** Only the root token may replace the cluster's state. */
     private ForwardedReply runLocalRoute(ForwardedCall call) {
-        Author author = authorizeLocally(call);
-        if (!call.getRootToken() && !call.getMethod().equals("GET")) {
-            throw new AdminException(403, "this call needs the token of the controller's --admin-token-file");
+        if (!call.getRootToken()) {
+            checkNamedToken(call.getTokenSha256());
+            if (!call.getMethod().equals("GET")) {
+                throw new AdminException(403, "this call needs the token of the controller's --admin-token-file");
+            }
         }
-        return forwarder.getLocalEndpoint().runRoute(localRoutes, call, author).join();
+        return forwarder
+                .getLocalEndpoint()
+                .runRoute(localRoutes, call, Author.ROOT)
+                .join();
     }
 
-    private Author authorizeLocally(ForwardedCall call) {
-        if (!call.getRootToken() && LeaderEndpoint.findToken(call.getTokenSha256(), findLocalState()) == null) {
-            throw createUnknownTokenFailure();
+    /** Throws unless the leader accepts the token: this controller's own state may lack a creation or a revocation. */
+    private void checkNamedToken(ByteString tokenHash) {
+        ForwardedReply reply = forwardCall(ForwardedCall.newBuilder()
+                .setMethod("GET")
+                .setUri("/v1/store")
+                .setTokenSha256(tokenHash)
+                .build());
+        if (reply.getStatus() != 200) {
+            throw Replies.parseFailure(reply);
         }
-        return LeaderEndpoint.authorizeCall(call, findLocalState());
-    }
-
-    /** A controller that has not caught up may lack a valid token, and 401 would keep the caller from trying again. */
-    private AdminException createUnknownTokenFailure() {
-        return supervisor.getNotReadyCause().isEmpty()
-                ? new AdminException(401, LeaderEndpoint.UNKNOWN_TOKEN)
-                : new AdminException(
-                        503,
-                        "nothing has changed; this controller has not caught up with a leader, so it can check only the token of its --admin-token-file");
     }
 
     private FullHttpResponse createResponse(ForwardedReply reply) {
@@ -154,11 +170,6 @@ public final class AdminServer implements HttpHandler {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         return response;
-    }
-
-    private @Nullable ReplicatedState findLocalState() {
-        RaftMember member = supervisor.findMember();
-        return member == null ? null : member.getState();
     }
 
     private static @Nullable ByteString findTokenHash(HttpHeaders headers) {

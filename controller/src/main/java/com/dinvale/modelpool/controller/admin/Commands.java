@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates log entries. */
 public final class Commands {
-    /** A whole policy must fit one log entry. */
+    /** A whole policy must fit one log entry, with room for what revocations and the leader's own changes add. */
     private static final int MAX_POLICY_BYTES = 12 << 20;
 
     private static final int MAX_HISTORY_LINES = 20;
@@ -45,7 +46,9 @@ public final class Commands {
             return null;
         }
         if (next.getSerializedSize()
-                > Math.max(MAX_POLICY_BYTES, current.getPolicy().getSerializedSize())) {
+                        > Math.max(MAX_POLICY_BYTES, current.getPolicy().getSerializedSize())
+                && !author.equals(Author.SYSTEM)
+                && !isRevocation(current, next)) {
             throw new ChangeRefusedException(
                     "the policy would have " + next.getSerializedSize() + " bytes; the limit is " + MAX_POLICY_BYTES);
         }
@@ -56,6 +59,18 @@ public final class Commands {
             entry.addChanges("... and " + (lines.size() - MAX_HISTORY_LINES) + " more");
         }
         return StateCommand.newBuilder().setPolicyUpdate(update).setHistory(entry);
+    }
+
+    /** Returns whether {@code next} has fewer approvals than {@code current}, and no further model. */
+    private static boolean isRevocation(PolicySnapshot current, Policy next) {
+        return countApprovals(next) < countApprovals(current.getPolicy())
+                && next.getModelsList().stream().allMatch(model -> current.findModel(model.getName()) != null);
+    }
+
+    private static int countApprovals(Policy policy) {
+        return policy.getModelsList().stream()
+                .mapToInt(ModelPolicy::getApprovedCount)
+                .sum();
     }
 
     private static String abbreviateLine(String line) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 
 /** Named admin tokens and client keys. A secret appears only in the reply that creates it; the state has its hash. */
@@ -22,6 +21,7 @@ public final class CredentialRoutes {
 
     private final StateWriter writer;
     private final StoreAccessRoutes storeRoutes;
+    private final UnconfirmedChanges unconfirmed;
 
     record TokenView(String name, String role) {}
 
@@ -30,6 +30,7 @@ public final class CredentialRoutes {
     public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
         this.storeRoutes = storeRoutes;
         this.writer = writer;
+        unconfirmed = new UnconfirmedChanges(writer);
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -41,7 +42,7 @@ public final class CredentialRoutes {
                         writer.getState().message().getAdminTokensList().stream()
                                 .map(token -> new TokenView(token.getName(), token.getMayChange() ? "change" : "view"))
                                 .toList())));
-        routes.addRoute("POST", "/v1/tokens", this::createToken);
+        routes.addRoute("POST", "/v1/tokens", request -> unconfirmed.runChange(request, () -> createToken(request)));
         routes.addRoute("DELETE", "/v1/tokens/{name}", this::revokeToken);
         routes.addRoute(
                 "GET",
@@ -51,7 +52,7 @@ public final class CredentialRoutes {
                         writer.getState().policy().getPolicy().getClientKeysList().stream()
                                 .map(key -> new KeyView(key.getName(), List.copyOf(key.getModelsList())))
                                 .toList())));
-        routes.addRoute("POST", "/v1/keys", this::createKey);
+        routes.addRoute("POST", "/v1/keys", request -> unconfirmed.runChange(request, () -> createKey(request)));
         routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
     }
 
@@ -66,7 +67,7 @@ public final class CredentialRoutes {
         });
     }
 
-    private CompletableFuture<?> createToken(AdminRequest request) {
+    private CompletableFuture<UnconfirmedChanges.Change> createToken(AdminRequest request) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
         String role = body.path("role").stringValue("");
@@ -93,7 +94,10 @@ public final class CredentialRoutes {
                             .setHistory(Commands.createHistoryEntry(
                                     request.author(), "create token " + name + " with role " + role)));
                 })
-                .thenApply(_ -> Map.of("name", name, "role", role, "token", secret));
+                .thenApply(state -> new UnconfirmedChanges.Change(
+                        state.policy().getRevision(),
+                        Map.of("name", name, "role", role, "token", secret),
+                        later -> later.findToken(RootToken.hashSecret(secret)) != null));
     }
 
     /** A repeated request also waits for the fence and the grants, so that its 404 is as final as a 200. */
@@ -119,7 +123,7 @@ public final class CredentialRoutes {
                 });
     }
 
-    private CompletableFuture<?> createKey(AdminRequest request) {
+    private CompletableFuture<UnconfirmedChanges.Change> createKey(AdminRequest request) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
         if (!body.path("models").isArray() || body.path("models").isEmpty()) {
@@ -131,58 +135,58 @@ public final class CredentialRoutes {
                 .distinct()
                 .toList();
         String secret = SecretFiles.generateToken();
-        return changeKeys(request, "create key " + name + " for " + models, policy -> {
+        ClientKey key = ClientKey.newBuilder()
+                .setName(name)
+                .setKeySha256(RootToken.hashSecret(secret))
+                .addAllModels(models)
+                .build();
+        return writer.commitChange(request.author(), state -> {
+                    Policy policy = state.policy().getPolicy();
                     checkNewName(
                             "key",
                             name,
                             policy.getClientKeysList().stream()
                                     .map(ClientKey::getName)
                                     .toList());
-                    return policy.toBuilder()
-                            .addClientKeys(ClientKey.newBuilder()
-                                    .setName(name)
-                                    .setKeySha256(RootToken.hashSecret(secret))
-                                    .addAllModels(models))
-                            .build();
+                    return Commands.createPolicyChange(
+                            state.policy(),
+                            policy.toBuilder().addClientKeys(key).build(),
+                            request.author(),
+                            "create key " + name + " for " + models);
                 })
-                .thenApply(revision -> Map.of("revision", revision, "name", name, "key", secret));
+                .thenApply(state -> new UnconfirmedChanges.Change(
+                        state.policy().getRevision(),
+                        Map.of("revision", state.policy().getRevision(), "name", name, "key", secret),
+                        later -> later.policy().getPolicy().getClientKeysList().contains(key)));
     }
 
     /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */
     private CompletableFuture<?> revokeKey(AdminRequest request) {
         String name = request.getParameter("name");
-        boolean known = writer.getState().policy().getPolicy().getClientKeysList().stream()
-                .anyMatch(key -> key.getName().equals(name));
-        return changeKeys(
-                        request,
-                        "revoke key " + name,
-                        policy -> policy.toBuilder()
-                                .clearClientKeys()
-                                .addAllClientKeys(policy.getClientKeysList().stream()
-                                        .filter(key -> !known || !key.getName().equals(name))
-                                        .toList())
-                                .build())
+        AtomicBoolean known = new AtomicBoolean();
+        return writer.changePolicy(request.author(), "revoke key " + name, policy -> {
+                    List<ClientKey> remaining = policy.getClientKeysList().stream()
+                            .filter(key -> !key.getName().equals(name))
+                            .toList();
+                    known.set(remaining.size() < policy.getClientKeysCount());
+                    return policy.toBuilder()
+                            .clearClientKeys()
+                            .addAllClientKeys(remaining)
+                            .build();
+                })
                 .thenApply(revision -> {
-                    if (!known) {
+                    if (!known.get()) {
                         throw new AdminException(404, "there is no key '" + name + "'");
                     }
                     return Map.of("revision", revision, "name", name);
                 });
     }
 
-    private CompletableFuture<Long> changeKeys(AdminRequest request, String summary, UnaryOperator<Policy> change) {
-        return writer.commitChange(
-                        request.author(),
-                        state -> Commands.createPolicyChange(
-                                state.policy(), change.apply(state.policy().getPolicy()), request.author(), summary))
-                .thenCompose(state -> writer.awaitAcknowledgement(state.policy().getRevision())
-                        .thenApply(_ -> state.policy().getRevision()));
-    }
-
     private static void checkNewName(String kind, String name, List<String> existingNames) {
         if (existingNames.contains(name)) {
-            throw new ChangeRefusedException("there is already a " + kind + " '" + name
-                    + "'; to rotate it, create one with another name and then revoke it");
+            throw new ChangeRefusedException(
+                    "there is already a " + kind + " '" + name
+                            + "'; to rotate it, create one with another name and then revoke it; if its secret was never shown, revoke it and repeat the request");
         }
         if (existingNames.size() >= MAX_CREDENTIALS) {
             throw new ChangeRefusedException(

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Authorizes and runs admin calls on the leader. Thread-safe. */
 public final class LeaderEndpoint {
-    static final String UNKNOWN_TOKEN = "the bearer token is not valid";
 
     private final Executor loop;
     private final Executor executor;
@@ -52,7 +51,7 @@ public final class LeaderEndpoint {
                             return leader.writer()
                                     .readState()
                                     .handle((state, failure) -> failure != null
-                                            ? CompletableFuture.completedFuture(ForwardedReply.getDefaultInstance())
+                                            ? CompletableFuture.completedFuture(convertReadFailure(failure))
                                             : runRoute(leader.routes(), call, authorizeCall(call, state)))
                                     .thenCompose(reply -> reply);
                         },
@@ -60,14 +59,21 @@ public final class LeaderEndpoint {
                 .exceptionally(Replies::convertFailure);
     }
 
+    /** Any failure but a refusal means that the term has ended, so the next leader may take the call. */
+    private static ForwardedReply convertReadFailure(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof AdminException
+                ? Replies.convertFailure(failure)
+                : ForwardedReply.getDefaultInstance();
+    }
+
     /** Returns the holder of the call's token, or throws. */
-    static Author authorizeCall(ForwardedCall call, @Nullable ReplicatedState state) {
+    private static Author authorizeCall(ForwardedCall call, ReplicatedState state) {
         if (call.getRootToken()) {
             return Author.ROOT;
         }
-        AdminToken token = findToken(call.getTokenSha256(), state);
+        AdminToken token = state.findToken(call.getTokenSha256());
         if (token == null) {
-            throw new AdminException(401, UNKNOWN_TOKEN);
+            throw new AdminException(401, "the bearer token is not valid");
         }
         if (!token.getMayChange() && !call.getMethod().equals("GET")) {
             throw new AdminException(
@@ -76,10 +82,6 @@ public final class LeaderEndpoint {
                             + " needs one with the role change");
         }
         return new Author(token.getName(), token.getTokenSha256());
-    }
-
-    static @Nullable AdminToken findToken(ByteString hash, @Nullable ReplicatedState state) {
-        return state == null ? null : state.findToken(hash);
     }
 
     CompletableFuture<ForwardedReply> runRoute(RouteTable routes, ForwardedCall call, Author author) {

@@ -40,6 +40,7 @@ public final class PoolRoutes {
     private final Supplier<List<WorkerSpec>> liveWorkers;
     private final NodeLoop loop;
     private final Executor executor;
+    private final UnconfirmedChanges unconfirmed;
     private final long termStartNanos;
 
     /** The reply to a change. */
@@ -62,6 +63,7 @@ public final class PoolRoutes {
         this.liveWorkers = liveWorkers;
         this.loop = loop;
         this.executor = executor;
+        unconfirmed = new UnconfirmedChanges(writer);
         termStartNanos = loop.getNanos();
     }
 
@@ -156,9 +158,16 @@ public final class PoolRoutes {
         return PoolFile.parseJson(request.copyBody()).models();
     }
 
-    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
-    private CompletableFuture<ChangeResult> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
+    private CompletableFuture<?> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
         request.checkParameters("dry_run", "prune", "reapprove", "summary");
+        return request.hasFlag("dry_run")
+                ? parseAndCommit(request, models).thenApply(UnconfirmedChanges.Change::reply)
+                : unconfirmed.runChange(request, () -> parseAndCommit(request, models));
+    }
+
+    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
+    private CompletableFuture<UnconfirmedChanges.Change> parseAndCommit(
+            AdminRequest request, Supplier<List<ModelPolicy>> models) {
         ReplicatedState state = writer.getState();
         return CompletableFuture.supplyAsync(
                         () -> {
@@ -176,7 +185,7 @@ public final class PoolRoutes {
     }
 
     /** Looks up the digests of {@code change} that the pool does not approve, and {@code requiredDigests}. */
-    private CompletableFuture<ChangeResult> lookUpAndCommit(
+    private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
             AdminRequest request, PoolChange change, Set<String> requiredDigests) {
         Set<String> approved = new HashSet<>(
                 PoolChange.indexArtifacts(writer.getState().policy().getPolicy())
@@ -191,7 +200,7 @@ public final class PoolRoutes {
                         loop);
     }
 
-    private CompletableFuture<ChangeResult> commitPool(
+    private CompletableFuture<UnconfirmedChanges.Change> commitPool(
             AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
         boolean dryRun = request.hasFlag("dry_run");
         List<String> changes = new ArrayList<>();
@@ -212,12 +221,13 @@ public final class PoolRoutes {
                             request.parameters().getOrDefault("summary", "apply"));
                     return dryRun ? null : command;
                 })
-                .thenCompose(state -> {
-                    ChangeResult result = new ChangeResult(state.policy().getRevision(), changes);
-                    return dryRun
-                            ? CompletableFuture.completedFuture(result)
-                            : writer.awaitAcknowledgement(result.revision()).thenApply(_ -> result);
-                })
+                .thenApply(state -> new UnconfirmedChanges.Change(
+                        state.policy().getRevision(),
+                        new ChangeResult(state.policy().getRevision(), changes),
+                        later -> PoolDiff.describeChanges(
+                                        state.policy().getPolicy().getModelsList(),
+                                        later.policy().getPolicy().getModelsList())
+                                .isEmpty()))
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
                     case ArtifactLookup.IncompleteException incomplete ->
                         lookUpAndCommit(request, change, incomplete.getRequiredDigests());

@@ -47,4 +47,10 @@ final class Replies {
         return createReply(
                 status, Map.of("error", failure.getMessage() == null ? failure.toString() : failure.getMessage()));
     }
+
+    static AdminException parseFailure(ForwardedReply reply) {
+        return new AdminException(
+                reply.getStatus(),
+                MAPPER.readTree(reply.getBody().toByteArray()).path("error").asString());
+    }
 }

@@ -1,17 +1,19 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The whole replicated state, as the admin routes of one term see it. Confined to the controller's event loop. */
 public interface StateWriter {
     ReplicatedState getState();
 
-    /** Completes with the state after a linearizable read that began after this call. */
+    /** Completes with the state after a linearizable read that began after this call; fails if the log has lost changes. */
     CompletableFuture<ReplicatedState> readState();
 
     /**
@@ -23,4 +25,21 @@ public interface StateWriter {
 
     /** Completes when {@code revision} may be acknowledged; fails if the gateways do not allow that in time. */
     CompletableFuture<Void> awaitAcknowledgement(long revision);
+
+    /** Commits as {@link #commitChange} does, and completes when the result may be acknowledged. */
+    default CompletableFuture<ReplicatedState> commitAndAcknowledge(
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return commitChange(author, decision)
+                .thenCompose(state ->
+                        awaitAcknowledgement(state.policy().getRevision()).thenApply(_ -> state));
+    }
+
+    /** Commits {@code change} of the newest policy, and completes with its revision when that may be acknowledged. */
+    default CompletableFuture<Long> changePolicy(Author author, String summary, UnaryOperator<Policy> change) {
+        return commitAndAcknowledge(
+                        author,
+                        state -> Commands.createPolicyChange(
+                                state.policy(), change.apply(state.policy().getPolicy()), author, summary))
+                .thenApply(state -> state.policy().getRevision());
+    }
 }

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.admin.AdminException;
 import com.dinvale.modelpool.controller.admin.AdminRequest;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.leader.LeaderCore;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
@@ -33,6 +34,7 @@ final class PlacementRoutes {
             .thenComparing(ModelView::name);
 
     private final LeaderContext context;
+    private final StateWriter writer;
     private final Planner planner;
     private final LeaderCore core;
 
@@ -45,7 +47,8 @@ final class PlacementRoutes {
 
     record ModelsView(int modelCount, Iterator<ModelView> models) {}
 
-    PlacementRoutes(LeaderContext context, LeaderCore core) {
+    PlacementRoutes(LeaderContext context, StateWriter writer, LeaderCore core) {
+        this.writer = writer;
         this.context = context;
         this.core = core;
         planner = core.getPlanner();
@@ -139,8 +142,8 @@ final class PlacementRoutes {
     private CompletableFuture<?> drainWorker(AdminRequest request) {
         String id = getWorker(request.getParameter("id")).id();
         requireDiscovered();
-        return context.updatePolicy(request.author(), "drain " + id, policy -> addCordon(policy, id))
-                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+        return writer.changePolicy(request.author(), "drain " + id, policy -> addCordon(policy, id))
+                .thenApply(revision -> Map.of("revision", revision));
     }
 
     /** Runs inside the serialized change, so that concurrent drains cannot count on the same free capacity. */
@@ -181,7 +184,7 @@ final class PlacementRoutes {
     }
 
     private CompletableFuture<?> removeCordon(Author author, String summary, String id) {
-        return context.updatePolicy(
+        return writer.changePolicy(
                         author,
                         summary,
                         policy -> policy.getCordonedWorkersList().contains(id)
@@ -192,6 +195,6 @@ final class PlacementRoutes {
                                                 .toList())
                                         .build()
                                 : policy)
-                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+                .thenApply(revision -> Map.of("revision", revision));
     }
 }

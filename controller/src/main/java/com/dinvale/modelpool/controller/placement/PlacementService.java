@@ -64,7 +64,7 @@ public final class PlacementService implements LeaderService {
 
     @Override
     public void registerRoutes(AdminRoutes routes) {
-        new PlacementRoutes(context, core).registerRoutes(routes);
+        new PlacementRoutes(context, writer, core).registerRoutes(routes);
     }
 
     @Override

@@ -33,8 +33,10 @@ public final class ReserveCheck {
     }
 
     public static void checkReserves(PolicySnapshot current, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
-        ReserveCheck check = new ReserveCheck(current, models, liveWorkers);
-        models.forEach(check::checkModel);
+        List<ModelPolicy> requested =
+                models.stream().map(model -> discountTakeover(model, current)).toList();
+        ReserveCheck check = new ReserveCheck(current, requested, liveWorkers);
+        requested.forEach(check::checkModel);
         DoubleFunction<Object> formatCount = value -> ModelSchema.formatNumber(Math.rint(value * 1000) / 1000);
         check.checkTotal("reserve.slots", ReserveCheck::getReservedSlots, WorkerSpec::getSlotCount, formatCount);
         check.checkTotal("reserve.replicas", ModelPolicy::getReserveReplicas, WorkerSpec::getMaxModels, formatCount);
@@ -43,6 +45,28 @@ public final class ReserveCheck {
                 model -> (double) model.getReserveReplicas() * model.getMemoryBytes(),
                 worker -> (double) worker.getMemoryBytes(),
                 bytes -> (long) bytes + " bytes");
+    }
+
+    /**
+     * Leaves out the rise of a derived memory when the active digest is revoked or its rollout is undone, so that a
+     * shortage of workers never keeps a bad digest in service.
+     */
+    private static ModelPolicy discountTakeover(ModelPolicy model, PolicySnapshot current) {
+        ModelPolicy previous = current.findModel(model.getName());
+        if (previous == null
+                || !previous.getMemoryDerived()
+                || !model.getMemoryDerived()
+                || !previous.getRuntime().equals(model.getRuntime())
+                || current.findApproval(model.getName(), model.getActiveDigest()) == null) {
+            return model;
+        }
+        boolean takeover = !ModelSchema.listDigests(model).contains(previous.getActiveDigest())
+                || model.getActiveDigest().equals(previous.getPreviousDigest());
+        return takeover
+                ? model.toBuilder()
+                        .setMemoryBytes(Math.min(model.getMemoryBytes(), previous.getMemoryBytes()))
+                        .build()
+                : model;
     }
 
     /** Exclusive slots are whole ones. */

@@ -92,15 +92,29 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
             } else if (message instanceof HttpRequest request) {
                 restartTimeout(context);
                 head = request;
-                refusal = handler.checkHead(request);
-                checkBodySize(HttpUtil.getContentLength(request, 0L));
-                writeRefusal(context);
+                checkHead(context, request);
             } else if (message instanceof HttpContent content && head != null) {
                 readContent(context, head, content);
             }
         } finally {
             ReferenceCountUtil.release(message);
         }
+    }
+
+    private void checkHead(ChannelHandlerContext context, HttpRequest request) {
+        context.channel().config().setAutoRead(false);
+        handler.checkHead(request)
+                .thenAcceptAsync(
+                        result -> {
+                            refusal = result.orElse(null);
+                            checkBodySize(HttpUtil.getContentLength(request, 0L));
+                            if (refusal == null) {
+                                context.channel().config().setAutoRead(true);
+                            } else {
+                                writeRefusal(context);
+                            }
+                        },
+                        context.executor());
     }
 
     private void checkBodySize(long bodyBytes) {
