@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Outcome;
+import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -24,6 +25,10 @@ final class BackendCall implements InferenceCall<ByteBuf> {
     private final String modelName;
     private final String modelVersion;
     private final long arrivalNanos;
+    private final @Nullable String clientKey;
+    /** The revision under which the connection's loop has accepted {@link #clientKey}. */
+    private final long checkedRevision;
+
     private final boolean duplicate;
     private final boolean needsSignature;
     private volatile long timeoutNanos;
@@ -40,13 +45,16 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             ClientConnection connection,
             RequestCodec codec,
             RequestHeaders headers,
-            long arrivalNanos) {
+            long arrivalNanos,
+            long checkedRevision) {
         this.call = call;
+        this.checkedRevision = checkedRevision;
         this.connection = connection;
         this.arrivalNanos = arrivalNanos;
         state = connection.state;
         modelName = codec.getModelName();
         modelVersion = codec.getModelVersion();
+        clientKey = headers.clientKey();
         duplicate = headers.duplicate();
         needsSignature = codec.needsSignature();
         timeoutNanos = Math.min(headers.timeoutNanos(), codec.getTimeoutNanos());
@@ -68,7 +76,17 @@ final class BackendCall implements InferenceCall<ByteBuf> {
                     CallTrace.NONE);
             return;
         }
-        model = state.backend.getPolicy().findModel(modelName);
+        // The backend checks its lease for this policy, so the key must be valid under this one too.
+        PolicySnapshot policy = state.backend.getPolicy();
+        Failure denial = policy.getRevision() == checkedRevision
+                ? null
+                : state.routingLoop.clientKeys.checkAccess(policy, clientKey, modelName);
+        if (denial != null) {
+            state.invalidRequestCount.increment();
+            onFailure(Objects.requireNonNullElse(state.checkLease(policy, modelName), denial), CallTrace.NONE);
+            return;
+        }
+        model = policy.findModel(modelName);
         if (model != null) {
             permits = state.getAccount(model).uploadPermits;
             holdsPermit = early && permits.tryAcquire(model, getGatewayCount(), connection.getNanos());

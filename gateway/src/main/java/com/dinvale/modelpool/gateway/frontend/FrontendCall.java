@@ -69,6 +69,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private RequestTrace trace = RequestTrace.NONE;
     private long writeStartNanos;
     private String modelName = "";
+    /** The policy from which {@link #model}, {@link #maxRequestBytes} and the verdict on the key come. */
+    private PolicySnapshot policy = PolicySnapshot.NONE;
+
     private @Nullable ModelPolicy model;
     private int maxRequestBytes = Limits.MAX_REQUEST_BYTES;
     private @Nullable BackendCall backendCall;
@@ -110,7 +113,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     /** Checks the key and the size for the model that the codec names, if any. Returns false if that ends the call. */
     private boolean applyPolicy() {
-        PolicySnapshot policy = state.backend.getPolicy();
+        policy = state.backend.getPolicy();
         modelName = codec.getModelName();
         model = policy.findModel(modelName);
         memory.setModel(model);
@@ -122,7 +125,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 .clientKeys
                 .checkAccess(policy, headers.clientKey(), modelName.isEmpty() ? null : modelName);
         if (denial != null) {
-            denyCall(policy, denial);
+            denyCall(denial);
             return false;
         }
         return checkBodySize(
@@ -131,25 +134,24 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     private boolean checkBodySize(long bodyBytes) {
         if (bodyBytes > maxRequestBytes) {
-            denyCall(
-                    state.backend.getPolicy(),
-                    createInvalid(
-                            Reason.TOO_LARGE,
-                            "the body has at least " + bodyBytes + " bytes; the limit is " + maxRequestBytes));
+            denyCall(createInvalid(
+                    Reason.TOO_LARGE,
+                    "the body has at least " + bodyBytes + " bytes; the limit is " + maxRequestBytes));
         }
         return bodyBytes <= maxRequestBytes;
     }
 
-    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@code policy} may be outdated. */
-    private void denyCall(PolicySnapshot policy, Failure denial) {
+    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@link #policy} may be outdated. */
+    private void denyCall(Failure denial) {
         state.invalidRequestCount.increment();
         classifyCall();
         phase = Phase.CONFIRMING_DENIAL;
         endBackendCall(denial);
         releaseMemory();
         String deniedModel = modelName;
+        PolicySnapshot checkedPolicy = policy;
         connection.queryBackend(
-                () -> Objects.requireNonNullElse(state.checkLease(policy, deniedModel), denial), this::refuse);
+                () -> Objects.requireNonNullElse(state.checkLease(checkedPolicy, deniedModel), denial), this::refuse);
     }
 
     private void onModelKnown() {
@@ -164,7 +166,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void startBackendCall(boolean early) {
-        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos);
+        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos, policy.getRevision());
         backendCall = started;
         started.start(early);
     }
@@ -397,6 +399,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             return true;
         }
         switch (error) {
+            case TooLargeException e
+            when step == Step.INFLATE -> denyCall(createInvalid(Reason.TOO_LARGE, String.valueOf(e.getMessage())));
             case TooLargeException e -> refuseInvalid(Reason.TOO_LARGE, String.valueOf(e.getMessage()));
             case InvalidInputException e -> refuseInvalid(Reason.BAD_REQUEST, String.valueOf(e.getMessage()));
             case OutOfMemoryError e -> refuseForMemory();

@@ -161,6 +161,15 @@ class ClientKeysTest {
     }
 
     @Test
+    void keyThatIsRevokedBetweenItsCheckAndTheAdmissionIsRefused() {
+        fixture.policyOnIoThreads = fixture.getPolicy();
+        fixture.setClientKeys(createKey("all", "*"));
+        assertThat(postWithKey("Bearer one", "echo")).isEqualTo(401);
+        assertThat(fixture.admissionCount).hasValue(0);
+        assertThat(postWithKey("Bearer all", "echo")).isEqualTo(200);
+    }
+
+    @Test
     void removedKeyStopsWorkingOnAnOpenConnection() {
         assertThat(postWithKey("Bearer one", "echo")).isEqualTo(200);
         fixture.setClientKeys(createKey("all", "*"));

@@ -66,6 +66,9 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean ready = true;
     volatile boolean overQuota;
     volatile boolean failingAttempts;
+    /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
+    volatile PolicySnapshot policyOnIoThreads;
+
     private volatile PolicySnapshot policy = PolicySnapshot.NONE;
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -239,7 +242,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
 
     @Override
     public PolicySnapshot getPolicy() {
-        return policy;
+        return policyOnIoThreads == null || state.routingLoop.isCurrentThread() ? policy : policyOnIoThreads;
     }
 
     @Override
