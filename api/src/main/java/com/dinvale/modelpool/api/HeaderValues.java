@@ -11,7 +11,19 @@ import org.jspecify.annotations.Nullable;
 public final class HeaderValues {
     private static final int MAX_TIMEOUT_DIGITS = 8;
 
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int MAX_AUTHORIZATION_LENGTH = 256;
+
     private HeaderValues() {}
+
+    /** Returns the key of {@code Bearer KEY}, truncated if implausibly long, or an empty string for any other value. */
+    public static String parseBearerKey(CharSequence authorization) {
+        String header = authorization.toString();
+        return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? header.substring(BEARER_PREFIX.length(), Math.min(header.length(), MAX_AUTHORIZATION_LENGTH))
+                        .strip()
+                : "";
+    }
 
     /** Returns {@link Long#MAX_VALUE} if there is no {@code grpc-timeout}. */
     public static long parseTimeoutNanos(@Nullable CharSequence text) {

@@ -122,7 +122,8 @@ final class RelayedCall implements ReplyListener {
         if (headerBytes > MAX_HEADER_BYTES) {
             refuse(Reason.TOO_LARGE, "the headers have " + headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
         } else if (caller.context.keysRequired()
-                && !headers.contains(HttpHeaderNames.AUTHORIZATION)
+                && HeaderValues.parseBearerKey(headers.get(HttpHeaderNames.AUTHORIZATION, ""))
+                        .isEmpty()
                 && !path.equals(GRPC_LIVE_PATH)) {
             refuse(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
         } else {

@@ -570,4 +570,15 @@ class ProxyTest {
         proxy = null;
         replies.forEach(reply -> assertOwnReply(reply.join(), Reason.DEADLINE));
     }
+
+    @Test
+    void offLoopbackRefusesAHeaderWithoutABearerKey() throws IOException {
+        startProxy("0.0.0.0", first);
+        for (String value :
+                List.of("", "Bearer", "Bearer  ", "Basic a2V5Og==", "key", "Basic a\r\nAuthorization: Bearer key")) {
+            assertThat(exchangeText("POST /v2/models/bulk/infer HTTP/1.1\r\nAuthorization: " + value + "\r\n\r\n"))
+                    .startsWith("HTTP/1.1 401");
+        }
+        assertThat(first.arrivals).isEmpty();
+    }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.HeaderValues;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ClientKey;
@@ -16,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks {@code Authorization: Bearer KEY} against a policy. Confined to one event loop. */
 final class ClientKeys {
-    private static final String SCHEME = "Bearer ";
-    private static final int MAX_HEADER_LENGTH = 256;
+
     private static final Failure MISSING_KEY = Failure.createInvalid(
             Reason.UNAUTHENTICATED,
             "this gateway needs the header 'Authorization: Bearer KEY' with a client key of the pool");
+    private static final Failure MALFORMED_KEY =
+            Failure.createInvalid(Reason.UNAUTHENTICATED, "the header 'Authorization' is not of the form 'Bearer KEY'");
     private static final Failure UNKNOWN_KEY = Failure.createInvalid(
             Reason.UNAUTHENTICATED, "the key in the header 'Authorization' is not a client key of the pool");
 
@@ -40,13 +42,9 @@ final class ClientKeys {
         this.mode = mode;
     }
 
-    /** Returns the key that {@code authorization} presents, or null. An implausibly long one is truncated. */
+    /** Returns null only without the header; one that has no Bearer key gives an empty key, which is never valid. */
     static @Nullable String parseKey(@Nullable CharSequence authorization) {
-        String header = authorization == null ? "" : authorization.toString();
-        return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-                ? header.substring(SCHEME.length(), Math.min(header.length(), MAX_HEADER_LENGTH))
-                        .strip()
-                : null;
+        return authorization == null ? null : HeaderValues.parseBearerKey(authorization);
     }
 
     /**
@@ -57,6 +55,9 @@ final class ClientKeys {
     Failure checkAccess(PolicySnapshot policy, @Nullable String key, @Nullable String modelName) {
         if (key == null || mode == KeyMode.IGNORED) {
             return isKeyRequired(policy) ? MISSING_KEY : null;
+        }
+        if (key.isEmpty()) {
+            return MALFORMED_KEY;
         }
         Grant grant = findGrant(policy, key);
         if (grant == null) {
