@@ -1,11 +1,14 @@
 package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
+import java.util.List;
 
 /** Fetches artifacts and runs model processes for a {@link WorkerCore}. Events never run during a call to the host. */
 public interface ReplicaHost<P> {
@@ -39,6 +42,9 @@ public interface ReplicaHost<P> {
 
         /** The most that the model has used of its memory has grown to {@code bytes}. */
         default void onMemoryPeak(long bytes) {}
+
+        /** Precedes {@link #onFailed} if the process held requests, which had {@code inputs}. */
+        default void onCrashed(ReplicaCrash.Cause cause, List<InputChecksum> inputs) {}
 
         /** The receiver calls {@code stopProcess}. */
         void onFailed(ReplicaFailure.Kind kind, String message);

@@ -6,11 +6,13 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -42,6 +44,8 @@ final class Residency<P> {
     /** Receives the consequences of a change. */
     interface Listener {
         void onFailure(ReplicaFailure failure);
+
+        void onCrash(ReplicaCrash.Builder crash);
 
         /** A replica has changed by itself. After a call to {@link Residency}, its caller publishes instead. */
         void onChanged();
@@ -368,6 +372,15 @@ final class Residency<P> {
                 peakMemoryBytes = bytes;
                 listener.onChanged();
             }
+        }
+
+        @Override
+        public void onCrashed(ReplicaCrash.Cause cause, List<InputChecksum> inputs) {
+            listener.onCrash(ReplicaCrash.newBuilder()
+                    .setModel(key.model())
+                    .setDigest(key.digest())
+                    .setCause(cause)
+                    .addAllInputs(inputs));
         }
 
         @Override

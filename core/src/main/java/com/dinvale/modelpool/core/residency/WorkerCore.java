@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -65,6 +66,11 @@ public final class WorkerCore<P> {
                 }
                 unreportedFailures.add(failure);
                 leader.onFailure(failure);
+            }
+
+            @Override
+            public void onCrash(ReplicaCrash.Builder crash) {
+                endpoint.publishCrash(crash);
             }
 
             @Override

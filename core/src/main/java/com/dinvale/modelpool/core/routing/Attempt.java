@@ -38,6 +38,9 @@ final class Attempt<P> {
     private long expectedStartNanos;
     private long probedNanos;
 
+    /** The link's {@link WorkerSession#getTransferNanos} at the dispatch, or at the last report of progress. */
+    private long initialTransferNanos;
+
     /** The service time that the attempt's reported CPU time stands for. */
     private long computedNanos;
 
@@ -86,14 +89,31 @@ final class Attempt<P> {
                 .setMode(mode)
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);
+        initialTransferNanos = session.getTransferNanos(id);
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
         route.statistics.recordAttempt(AttemptEvent.SENT);
         long transferNanos = inputBytes * THRESHOLDS.transferNanosPerByte();
         if (mode == DispatchMode.QUEUE) {
             awaitResult(transferNanos + model.gateway.roundTrip.getMeanNanos() + target.waitNanos(), sentNanos);
         } else {
-            setTimeout(transferNanos + model.getReplyTimeoutNanos(), this::onSilence);
+            setTimeout(transferNanos + model.getReplyTimeoutNanos(), this::onStartOverdue);
         }
+    }
+
+    /** The inputs may wait behind those of other attempts. */
+    private void onStartOverdue() {
+        long remainingNanos =
+                sentNanos + getTransferNanos() + model.getReplyTimeoutNanos() - model.gateway.scheduler.getNanos();
+        if (getTransferNanos() > 0 && remainingNanos > 0) {
+            setTimeout(remainingNanos, this::onStartOverdue);
+        } else {
+            onSilence();
+        }
+    }
+
+    /** Returns the delay that the large payloads on the attempt's link account for. */
+    private long getTransferNanos() {
+        return session.getTransferNanos(id) - initialTransferNanos;
     }
 
     /** A refusal or a completion is the last message. {@code outputs} is valid only during this call. */
@@ -152,6 +172,11 @@ final class Attempt<P> {
         // A wait that has ended is no reason for a hedge.
         long elapsedNanos =
                 progress == null || progress.getWaiting() ? probedNanos - expectedStartNanos : progress.getRunNanos();
+        if (progress == null) {
+            elapsedNanos -= getTransferNanos();
+        } else {
+            initialTransferNanos = session.getTransferNanos(id);
+        }
         boolean stalled = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
         if (progress != null && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
             recordPace(stalled ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));

@@ -17,6 +17,7 @@ import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private Scheduler.@Nullable Timer deadlineTimer;
     private @Nullable P inputs;
     private int inputBytes;
+    private @Nullable Long inputChecksum;
     private long submittedNanos;
     private @Nullable Target admissionTarget;
     private int modelFailureCount;
@@ -118,18 +120,36 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             timeoutNanos = Math.max(0, caller.getTimeoutNanos());
             startDeadlineTimer();
         }
-        if (route.quarantine.containsInput(inputBytes, () -> route.host.computeChecksum(payload))) {
-            failWithFallback(
-                    Reason.MODEL_FAILED,
-                    "did not run these inputs, because they have just crashed " + THRESHOLDS.maxModelFailures()
-                            + " of its replicas");
-        } else if (admissionTarget != null) {
+        if (failIfQuarantined()) {
+            return;
+        }
+        if (admissionTarget != null) {
             sendAttempt(admissionTarget, submittedNanos);
         } else if (route.isBackedUp()) {
             route.addWaitingCall(this);
         } else {
             dispatchCall();
         }
+    }
+
+    /** Returns whether the call has ended, because its inputs are known to crash the model. */
+    private boolean failIfQuarantined() {
+        boolean quarantined = isQuarantined();
+        if (quarantined) {
+            failWithFallback(Reason.MODEL_FAILED, "did not run these inputs, because they have just crashed a replica");
+        }
+        return quarantined;
+    }
+
+    private boolean isQuarantined() {
+        return inputs != null && route.quarantine.containsInput(inputBytes, this::getInputChecksum);
+    }
+
+    private long getInputChecksum() {
+        if (inputChecksum == null) {
+            inputChecksum = route.host.computeChecksum(Objects.requireNonNull(inputs));
+        }
+        return inputChecksum;
     }
 
     @Override
@@ -149,7 +169,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     void sendAttempt(Target target, long nowNanos) {
         long remainingNanos = getRemainingNanos(nowNanos);
-        if (inputs != null && remainingNanos > 0) {
+        if (!failIfQuarantined() && inputs != null && remainingNanos > 0) {
             gatewayQueueNanos = criteria.getExecutionCount() == 1 ? nowNanos - submittedNanos : gatewayQueueNanos;
             attemptCount++;
             workerId = target.replica().workerId;
@@ -165,6 +185,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         workerId = attempt.replica.workerId;
+        route.quarantine.recordCompletion(inputBytes, this::getInputChecksum);
         if (completed.getStatus() == Completed.Status.INVALID_INPUT) {
             route.statistics.recordInvalidInput(digest);
             failCall(Failure.createInvalid(
@@ -207,7 +228,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     void onModelFailed(Attempt<P> attempt, Completed completed) {
         modelFailureCount++;
         if (completed.getCrashed() && ++crashCount == THRESHOLDS.maxModelFailures() && inputs != null) {
-            route.quarantine.addInput(inputBytes, route.host.computeChecksum(inputs));
+            route.quarantine.recordRepeatedCrash(inputBytes, this::getInputChecksum);
         }
         onAttemptFailed(
                 attempt,
@@ -275,6 +296,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         long nowNanos = scheduler.getNanos();
         if (criteria.getExecutionCount() >= THRESHOLDS.maxExecutions()
                 || modelFailureCount >= THRESHOLDS.maxModelFailures()
+                || isQuarantined()
                 || getRemainingNanos(nowNanos) < model.serviceTime.getMeanNanos()) {
             return false;
         }

@@ -9,6 +9,11 @@ public interface WorkerChannel<P> {
     /** {@code payload} stays the router's, and is valid only during this call. */
     void send(GatewayMessage message, P payload);
 
+    /** Returns a counter of the bytes of large payloads that the attempt's link has sent and received. */
+    default long getTransferredBytes(long attemptId) {
+        return 0;
+    }
+
     /** The router has declared this link dead and has already discarded its state. The owner should dial again. */
     void close();
 }

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -66,7 +67,26 @@ public final class WorkerConnection<P> {
             table = deduplicateTable(message.getReplicaTable());
             updateReplicas();
             relay.checkTable(getOwnTable());
+        } else if (message.hasReplicaCrash()) {
+            recordCrash(message.getReplicaCrash());
         }
+    }
+
+    private void recordCrash(ReplicaCrash crash) {
+        ModelRoute<P> route = routes.get(crash.getModel());
+        if (route != null && route.model.isApproved(crash.getDigest())) {
+            route.quarantine.recordCrash(
+                    crash,
+                    route.model.getPolicy().getApprovedList().stream()
+                            .map(ApprovedArtifact::getDigest)
+                            .anyMatch(
+                                    digest -> !digest.equals(crash.getDigest()) && route.replicas.hasReplica(digest)));
+        }
+    }
+
+    /** The payload link that carried an attempt has closed, but the main link has not. The attempt is retried. */
+    public void onAttemptLost(long attemptId) {
+        session.onAttemptLost(attemptId);
     }
 
     /** The link has closed. Its attempts are retried elsewhere. */

@@ -74,6 +74,18 @@ final class WorkerSession<P> {
         lost.forEach(attempt -> attempt.onWorkerLost(context.scheduler.getNanos()));
     }
 
+    void onAttemptLost(long attemptId) {
+        Attempt<P> attempt = attempts.remove(attemptId);
+        if (attempt != null) {
+            attempt.onWorkerLost(context.scheduler.getNanos());
+        }
+    }
+
+    /** Returns the time that is allowed for all the large payloads that the attempt's link has carried so far. */
+    long getTransferNanos(long attemptId) {
+        return channel.getTransferredBytes(attemptId) * THRESHOLDS.transferNanosPerByte();
+    }
+
     /** Returns an id that no attempt or probe on this link has. */
     long createId() {
         return nextId++;

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.ProbeReply;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -113,6 +114,13 @@ public final class DispatchEndpoint<P> {
         return selected.build();
     }
 
+    /** Tells every gateway which inputs a failed process held. */
+    public void publishCrash(ReplicaCrash.Builder crash) {
+        crash.setClockNanos(scheduler.getNanos());
+        sessions.forEach(
+                session -> session.sendMessage(WorkerMessage.newBuilder().setReplicaCrash(crash), null));
+    }
+
     /** Starts a session on a new link, and sends the replica table. */
     public Session openSession(GatewayOutput<P> output) {
         Session session = new Session(output);
@@ -140,6 +148,7 @@ public final class DispatchEndpoint<P> {
     public final class Session {
         private final GatewayOutput<P> output;
         private final Map<Long, SessionAttempt> attempts = new LinkedHashMap<>();
+        private long channelId;
         private boolean closed;
 
         private Session(GatewayOutput<P> output) {
@@ -149,14 +158,18 @@ public final class DispatchEndpoint<P> {
         /** Takes ownership of {@code payload}, which is present exactly if the message is a dispatch. */
         public void onMessage(GatewayMessage message, @Nullable P payload) {
             switch (message.getBodyCase()) {
-                case DISPATCH -> onDispatch(message.getDispatch(), Objects.requireNonNull(payload, "payload"));
+                case DISPATCH -> {
+                    channelId = message.getChannelId();
+                    onDispatch(message.getDispatch(), Objects.requireNonNull(payload, "payload"));
+                }
                 case CANCEL -> {
-                    SessionAttempt attempt = attempts.get(message.getCancel().getAttemptId());
+                    SessionAttempt attempt = findAttempt(
+                            message.getChannelId(), message.getCancel().getAttemptId());
                     if (attempt != null) {
                         slots.cancelAttempt(attempt.replica, attempt);
                     }
                 }
-                case PROBE -> onProbe(message.getProbe());
+                case PROBE -> onProbe(message.getProbe(), message.getChannelId());
                 case POLICY_EXCERPT -> policyRelay.accept(message.getPolicyExcerpt());
                 default -> {}
             }
@@ -186,19 +199,30 @@ public final class DispatchEndpoint<P> {
             slots.submitAttempt(replica, attempt);
         }
 
-        private void onProbe(Probe probe) {
+        /** Looks on this link, and on the other links that have {@code messageChannelId}. */
+        private @Nullable SessionAttempt findAttempt(long messageChannelId, long attemptId) {
+            SessionAttempt attempt = attempts.get(attemptId);
+            for (int index = 0; attempt == null && messageChannelId != 0 && index < sessions.size(); index++) {
+                Session other = sessions.get(index);
+                attempt = other.channelId == messageChannelId ? other.attempts.get(attemptId) : null;
+            }
+            return attempt;
+        }
+
+        private void onProbe(Probe probe, long messageChannelId) {
             SlotReplica<P> replica = slots.findAcceptingReplica(probe.getModel(), probe.getDigest());
             if (replica != null) {
-                replica.executor.probe(() -> sendProbeReply(probe, true));
+                replica.executor.probe(() -> sendProbeReply(probe, messageChannelId, true));
             } else {
-                sendProbeReply(probe, probe.getModel().isEmpty());
+                sendProbeReply(probe, messageChannelId, probe.getModel().isEmpty());
             }
         }
 
-        private void sendProbeReply(Probe probe, boolean healthy) {
+        private void sendProbeReply(Probe probe, long messageChannelId, boolean healthy) {
             ProbeReply.Builder reply =
                     ProbeReply.newBuilder().setProbeId(probe.getProbeId()).setHealthy(healthy);
-            SessionAttempt attempt = probe.getAttemptId() == 0 ? null : attempts.get(probe.getAttemptId());
+            SessionAttempt attempt =
+                    probe.getAttemptId() == 0 ? null : findAttempt(messageChannelId, probe.getAttemptId());
             if (attempt != null) {
                 reply.setProgress(Progress.newBuilder()
                         .setRunNanos(attempt.getRunNanos(scheduler.getNanos()))

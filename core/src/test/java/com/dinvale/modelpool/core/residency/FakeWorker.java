@@ -55,6 +55,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     boolean leaderConnected = true;
     long exitNanos = MILLI;
     int payloadBytes = 1;
+    long channelId;
     long lastAttemptId;
     Runnable onStart = () -> {};
     private final int slotCount;
@@ -172,6 +173,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         unreleasedPayloads.add(attemptId);
         session.onMessage(
                 GatewayMessage.newBuilder()
+                        .setChannelId(channelId)
                         .setDispatch(Dispatch.newBuilder()
                                 .setAttemptId(attemptId)
                                 .setModel(model)

@@ -3,12 +3,14 @@ package com.dinvale.modelpool.core.residency;
 import static com.dinvale.modelpool.core.residency.FakeWorker.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.Cancel;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -199,5 +201,26 @@ class PreemptionTest {
             }
             worker.clock.advanceBy(MILLI);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 7, true", "7, 8, false", "0, 0, false"})
+    void probeAndCancelFindAnAttemptOnAnotherLinkOfTheirChannel(
+            long dispatchChannelId, long channelId, boolean expected) {
+        FakeWorker worker = new FakeWorker(1, 1, 1);
+        loadModel(worker, "standard", 0, 100);
+        worker.channelId = dispatchChannelId;
+        long attemptId = sendDispatch(worker, "standard");
+        List<WorkerMessage> messages = new ArrayList<>();
+        var mainSession = worker.core.getEndpoint().openSession((message, _) -> messages.add(message));
+        GatewayMessage.Builder message = GatewayMessage.newBuilder().setChannelId(channelId);
+
+        mainSession.onMessage(
+                message.setProbe(Probe.newBuilder().setAttemptId(attemptId)).build(), null);
+        mainSession.onMessage(
+                message.setCancel(Cancel.newBuilder().setAttemptId(attemptId)).build(), null);
+
+        assertThat(messages.getLast().getProbeReply().hasProgress()).isEqualTo(expected);
+        assertThat(worker.getOutcome(attemptId)).isEqualTo(expected ? "CANCELLED" : "PENDING");
     }
 }

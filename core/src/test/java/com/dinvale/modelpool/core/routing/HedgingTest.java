@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HedgingTest {
     private final VirtualPool pool = new VirtualPool(2, true, 1);
@@ -253,5 +255,25 @@ class HedgingTest {
         pool.clock.advanceBy(SECOND);
 
         assertThat(request.trace.attemptCount()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"125, true", "0, false"})
+    void resultInTransitIsHedgedOnlyIfItsLinkIsStalled(long bytesPerMicrosecond, boolean executedOnce) {
+        VirtualPool transitPool = new VirtualPool(1, true, 1);
+        transitPool.addModel("model", Priority.CRITICAL, 1000);
+        for (int index = 0; index < 2; index++) {
+            VirtualPool.Worker worker = transitPool.addWorker(1);
+            worker.addReplica("model", 1, 0, () -> 20 * MILLISECOND);
+            worker.links.getFirst().resultTransitNanos = 300 * MILLISECOND;
+            worker.links.getFirst().transferredBytes = () -> transitPool.clock.getNanos() / 1000 * bytesPerMicrosecond;
+        }
+        transitPool.clock.advanceBy(MILLISECOND);
+
+        VirtualPool.Request request = transitPool.sendRequest(0, "model");
+        transitPool.clock.advanceBy(SECOND);
+
+        assertThat(request.getStatus()).isEqualTo("OK");
+        assertThat(request.executionCount == 1).isEqualTo(executedOnce);
     }
 }

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,5 +102,66 @@ class PoisonRequestTest {
                 .isEqualTo(2);
         assertThat(traffic.getSuccessRatio(0, 60)).isEqualTo(1);
         assertThat(later.executionCount).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FATAL_SIGNAL, 1, 1", "FATAL_SIGNAL, 300, 1", "EXIT, 1, 2", "EXIT, 300, 2"})
+    void crashesCountAcrossGatewaysAndAfterTheDeadline(ReplicaCrash.Cause cause, long delayMillis, int expectedCount) {
+        startReceipts(10).rate = 0;
+        pool.crashCause = cause;
+        pool.crashDelayNanos = delayMillis * MILLISECOND;
+        List<Request> retries = new ArrayList<>();
+        for (int count = 0; count < 8; count++) {
+            pool.clock.advanceBy(SECOND);
+            retries.add(pool.sendCrashingRequest(count % 4, "model"));
+            retries.getLast().serviceNanos = SECOND;
+        }
+
+        assertThat(retries.stream().mapToInt(request -> request.executionCount).sum())
+                .isEqualTo(expectedCount);
+        assertThat(retries.getLast().getStatus()).isEqualTo("MODEL_FAILED");
+    }
+
+    private void addTwoReplicas() {
+        pool.addModel("model", Priority.STANDARD, 5000);
+        IntStream.range(0, 2).forEach(_ -> pool.addWorker(4).addReplica("model", 0, 0, () -> 20 * MILLISECOND));
+        pool.clock.advanceBy(MILLISECOND);
+    }
+
+    @Test
+    void inputThatRanBesideACrashingOneIsNotQuarantined() {
+        addTwoReplicas();
+        List<Request> others = IntStream.range(0, 3)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        IntStream.range(0, 3).forEach(index -> others.get(index).checksum = 10L + index);
+        pool.sendCrashingRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+        Request bystander = others.stream()
+                .filter(request -> !request.hasResult())
+                .findFirst()
+                .orElseThrow();
+
+        Request retry = pool.new Request("model", "", Long.MAX_VALUE);
+        retry.checksum = bystander.checksum;
+        pool.gateways.getFirst().router.startCall(retry);
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(bystander.executionCount).isEqualTo(2);
+        assertThat(retry.getStatus()).isEqualTo("OK");
+    }
+
+    @Test
+    void frequentInputIsNotQuarantinedWhenItsReplicasAreKilled() {
+        addTwoReplicas();
+        IntStream.range(0, 8).forEach(_ -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(5 * MILLISECOND);
+        pool.workers.forEach(worker -> worker.processes.getFirst().crashProcess(ReplicaCrash.Cause.EXTERNAL));
+        pool.clock.advanceBy(MILLISECOND);
+
+        Request later = pool.sendRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(later.getStatus()).isEqualTo("OK");
     }
 }

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class VirtualPool {
 
     LongSupplier oneWayNanos = () -> 150_000;
     PolicySnapshot policy = PolicySnapshot.NONE;
+    ReplicaCrash.Cause crashCause = ReplicaCrash.Cause.EXIT;
+    long crashDelayNanos = MILLISECOND;
 
     VirtualPool(int gatewayCount, boolean hedging, long seed) {
         random = new SplittableRandom(seed);
@@ -134,12 +138,19 @@ final class VirtualPool {
         /** All such requests have equal inputs. */
         boolean crashes;
 
+        /** Of the inputs, unless the request crashes. */
+        long checksum;
+
         CallTrace trace = CallTrace.NONE;
 
         Request(String model, String version, long timeoutNanos) {
             this.model = model;
             this.version = version;
             this.timeoutNanos = timeoutNanos;
+        }
+
+        long getChecksum() {
+            return crashes ? 1 : checksum;
         }
 
         boolean hasResult() {
@@ -278,7 +289,7 @@ final class VirtualPool {
 
         @Override
         public long computeChecksum(Request payload) {
-            return payload.crashes ? 1 : 0;
+            return payload.getChecksum();
         }
 
         @Override
@@ -356,7 +367,8 @@ final class VirtualPool {
                     .setServiceNanos(warmUpNanos));
             publishTable();
             processes.add(process);
-            process.restart = () -> {
+            process.restart = crash -> {
+                endpoint.publishCrash(crash.setModel(model).setDigest(digest));
                 slots.removeReplica(replica, "the process exited");
                 table.clearReplicas();
                 publishTable();
@@ -404,7 +416,8 @@ final class VirtualPool {
         /** The part of a request's time on a slot that it receives as CPU time. */
         double cpuShare = 1;
 
-        private Runnable restart = () -> {};
+        private final List<Request> heldInputs = new ArrayList<>();
+        private Consumer<ReplicaCrash.Builder> restart = _ -> {};
         private BitSet exclusiveSlots = new BitSet();
 
         ModelProcess(Worker worker, LongSupplier serviceNanos) {
@@ -412,24 +425,35 @@ final class VirtualPool {
             this.serviceNanos = serviceNanos;
         }
 
+        void crashProcess(ReplicaCrash.Cause cause) {
+            ReplicaCrash.Builder crash = ReplicaCrash.newBuilder().setCause(cause);
+            heldInputs.forEach(input -> crash.addInputsBuilder()
+                    .setByteCount(worker.getByteCount(input))
+                    .setChecksum(input.getChecksum()));
+            restart.accept(crash);
+        }
+
         @Override
         public Execution execute(int slotIndex, Request input, Completion<Request> completion) {
             executionCount++;
             sharedExecutionCount += exclusiveSlots.get(slotIndex) ? 0 : 1;
             input.executionCount++;
+            heldInputs.add(input);
             input.lastStartNanos = clock.getNanos();
             if (input.crashes) {
-                clock.schedule(MILLISECOND, restart);
+                clock.schedule(crashDelayNanos, () -> crashProcess(crashCause));
             }
             Completed.Status outcome = status;
             boolean succeeds = outcome == Completed.Status.OK;
             long nanos = input.serviceNanos > 0 ? input.serviceNanos : serviceNanos.getAsLong();
-            TimedExecution timed = new TimedExecution(
-                    clock,
-                    slotIndex,
-                    succeeds ? (long) (slowdown * nanos) : 100_000,
-                    () -> sendReply(
-                            () -> completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null)));
+            TimedExecution timed =
+                    new TimedExecution(clock, slotIndex, succeeds ? (long) (slowdown * nanos) : 100_000, () -> {
+                        if (!input.crashes) {
+                            heldInputs.remove(input);
+                            sendReply(() ->
+                                    completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null));
+                        }
+                    });
             return new Execution() {
                 @Override
                 public void suspend() {
@@ -487,6 +511,11 @@ final class VirtualPool {
         boolean closed;
         int dispatchCount;
 
+        /** Each result takes this long to arrive, while small messages overtake it. */
+        long resultTransitNanos;
+
+        LongSupplier transferredBytes = () -> 0;
+
         Link(Gateway gateway, Worker worker) {
             this.worker = worker;
             WorkerConnection<Request> opened = gateway.router.connectWorker(worker.table.getWorkerId(), this);
@@ -494,8 +523,19 @@ final class VirtualPool {
             Request empty = new Request("", "", 0);
             session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
                 countMessage(message.getBodyCase());
-                gateway.runTask(() -> opened.onMessage(message, payload != null ? payload : empty));
+                Runnable delivery =
+                        () -> gateway.runTask(() -> opened.onMessage(message, payload != null ? payload : empty));
+                if (payload != null && resultTransitNanos > 0) {
+                    clock.schedule(resultTransitNanos, delivery);
+                } else {
+                    delivery.run();
+                }
             })));
+        }
+
+        @Override
+        public long getTransferredBytes(long attemptId) {
+            return transferredBytes.getAsLong();
         }
 
         private void countMessage(Enum<?> body) {

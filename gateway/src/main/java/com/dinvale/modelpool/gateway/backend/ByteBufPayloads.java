@@ -1,9 +1,8 @@
 package com.dinvale.modelpool.gateway.backend;
 
 import com.dinvale.modelpool.core.routing.PayloadHost;
+import com.dinvale.modelpool.transport.link.PayloadChecksums;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /** Inputs as the front ends hold them. */
 public interface ByteBufPayloads extends PayloadHost<ByteBuf> {
@@ -14,11 +13,7 @@ public interface ByteBufPayloads extends PayloadHost<ByteBuf> {
 
     @Override
     default long computeChecksum(ByteBuf payload) {
-        CRC32C checksum = new CRC32C();
-        for (ByteBuffer buffer : payload.nioBuffers()) {
-            checksum.update(buffer);
-        }
-        return checksum.getValue();
+        return PayloadChecksums.computeChecksum(payload);
     }
 
     @Override

@@ -22,8 +22,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +33,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The links to one worker. Small attempts use the main link, on the routing loop. An attempt with a large input or
- * result uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. Every message about
- * an attempt uses the link of its {@code Dispatch}, so a {@code Cancel} never overtakes it. Confined to the routing loop.
+ * result uses the payload link of its model's priority, whose bytes an I/O loop encrypts and copies. Probes use the
+ * main link, where no large payload delays them. A {@code Cancel} does too, and is repeated behind its {@code Dispatch}, which it
+ * may have overtaken. Confined to the routing loop.
  * journal/node-links.md has the measurements.
  */
 final class DispatchChannel implements WorkerChannel<ByteBuf> {
@@ -56,31 +59,55 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
     private final Address address;
     private final Link<GatewayMessage> mainLink;
     private final BiConsumer<WorkerMessage, ByteBuf> receiver;
+    private final LongConsumer lossListener;
+    private final long channelId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final LongObjectMap<String> modelsByInlineAttempt = new LongObjectHashMap<>();
     private final Map<Priority, PayloadLink> payloadLinks = new EnumMap<>(Priority.class);
 
-    /** {@code receiver} gets the replies that arrive on payload links. */
+    /** {@code receiver} gets the replies that arrive on payload links, and {@code lossListener} the attempts that are lost with one. */
     DispatchChannel(
             Context context,
             Address address,
             Link<GatewayMessage> mainLink,
-            BiConsumer<WorkerMessage, ByteBuf> receiver) {
+            BiConsumer<WorkerMessage, ByteBuf> receiver,
+            LongConsumer lossListener) {
         this.context = context;
         this.address = address;
         this.mainLink = mainLink;
         this.receiver = receiver;
+        this.lossListener = lossListener;
     }
 
     @Override
     public void send(GatewayMessage message) {
-        if (message.hasCancel()
-                && !modelsByInlineAttempt.containsKey(message.getCancel().getAttemptId())) {
-            for (PayloadLink link : payloadLinks.values()) {
-                link.cancelAttempt(message);
-            }
-        } else {
-            mainLink.send(message);
+        PayloadLink link = findPayloadLink(
+                message.hasCancel()
+                        ? message.getCancel().getAttemptId()
+                        : message.getProbe().getAttemptId());
+        mainLink.send(link == null ? message : addChannelId(message));
+        if (link != null && message.hasCancel()) {
+            link.cancelAttempt(message);
         }
+    }
+
+    private GatewayMessage addChannelId(GatewayMessage message) {
+        return message.toBuilder().setChannelId(channelId).build();
+    }
+
+    private @Nullable PayloadLink findPayloadLink(long attemptId) {
+        for (PayloadLink link : payloadLinks.values()) {
+            if (link.attempts.containsKey(attemptId)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public long getTransferredBytes(long attemptId) {
+        PayloadLink payloadLink = findPayloadLink(attemptId);
+        Link<GatewayMessage> link = payloadLink == null ? mainLink : payloadLink.link;
+        return link == null ? 0 : link.getFragmentBytes();
     }
 
     @Override
@@ -92,8 +119,9 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             mainLink.send(message, payload.retainedDuplicate());
         } else {
             PayloadLink link = getPayloadLink(findPriority(dispatch.getModel()));
-            link.attempts.put(dispatch.getAttemptId(), message);
-            link.sendMessage(message, payload.retainedDuplicate());
+            GatewayMessage identified = addChannelId(message);
+            link.attempts.put(dispatch.getAttemptId(), identified);
+            link.sendMessage(identified, payload.retainedDuplicate());
         }
     }
 
@@ -176,9 +204,6 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
          */
         void cancelAttempt(GatewayMessage cancel) {
             GatewayMessage dispatch = attempts.get(cancel.getCancel().getAttemptId());
-            if (dispatch == null) {
-                return;
-            }
             if (link != null) {
                 GatewayMessage.Builder expired = dispatch.toBuilder();
                 expired.getDispatchBuilder()
@@ -216,15 +241,16 @@ final class DispatchChannel implements WorkerChannel<ByteBuf> {
             }
         }
 
-        /** If attempts are lost with this link, the main link closes too, so that the router repeats them elsewhere. */
+        /** Only this link's attempts are lost. The next one dials it again. */
         @Override
         public void onClosed(String cause) {
-            if (!closed && !attempts.isEmpty()) {
-                LOG.info("the {} payload link to {} closed: {}", priority, address, cause);
-                mainLink.close();
-            }
+            List<Long> lostIds = closed ? List.of() : List.copyOf(attempts.keySet());
             close();
             payloadLinks.remove(priority, this);
+            if (!lostIds.isEmpty()) {
+                LOG.info("the {} payload link to {} closed: {}", priority, address, cause);
+                lostIds.forEach(lossListener::accept);
+            }
         }
     }
 }

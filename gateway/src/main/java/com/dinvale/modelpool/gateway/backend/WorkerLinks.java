@@ -162,7 +162,8 @@ final class WorkerLinks implements AutoCloseable {
         @Override
         public void onOpened(Link<GatewayMessage> link) {
             progressNanos = scheduler.getNanos();
-            channel = new DispatchChannel(channelContext, Address.parseAddress(address), link, this::forwardMessage);
+            channel = new DispatchChannel(
+                    channelContext, Address.parseAddress(address), link, this::forwardMessage, this::forwardLoss);
             connection = router.connectWorker(workerId, channel);
         }
 
@@ -185,6 +186,12 @@ final class WorkerLinks implements AutoCloseable {
             if (!reportedId.isEmpty() && !reportedId.equals(workerId)) {
                 throw new CorruptedFrameException(
                         "worker '" + reportedId + "' answers at " + address + "; expected '" + workerId + "'");
+            }
+        }
+
+        private void forwardLoss(long attemptId) {
+            if (connection != null) {
+                connection.onAttemptLost(attemptId);
             }
         }
 

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.transport.*;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -54,6 +55,8 @@ class DispatchChannelTest {
     private final BlockingQueue<Link<WorkerMessage>> acceptedLinks = new LinkedBlockingQueue<>();
     private final BlockingQueue<Received> requests = new LinkedBlockingQueue<>();
     private final BlockingQueue<byte[]> results = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> lostAttemptIds = new LinkedBlockingQueue<>();
+    private final BlockingQueue<GatewayMessage> mainLinkCancels = new LinkedBlockingQueue<>();
     private final CompletableFuture<DispatchChannel> channel = new CompletableFuture<>();
     private final CompletableFuture<String> mainLinkClosed = new CompletableFuture<>();
     private Link<WorkerMessage> workerMainLink;
@@ -79,7 +82,8 @@ class DispatchChannelTest {
                         new DispatchChannel.Context(gateway, () -> POLICY, new HashSet<>()),
                         address,
                         link,
-                        (message, payload) -> results.add(ByteBufUtil.getBytes(payload))));
+                        (message, payload) -> results.add(ByteBufUtil.getBytes(payload)),
+                        lostAttemptIds::add));
             }
 
             @Override
@@ -159,7 +163,8 @@ class DispatchChannelTest {
         assertThat(results.take()).isEqualTo(LARGE);
 
         unblocked.complete(null);
-        assertThat(requests.take().message()).isEqualTo(createDispatch(1, "bulk"));
+        assertThat(requests.take().message().getDispatch())
+                .isEqualTo(createDispatch(1, "bulk").getDispatch());
     }
 
     @Test
@@ -181,10 +186,46 @@ class DispatchChannelTest {
     }
 
     @Test
-    void payloadLinkThatLosesAnAttemptClosesTheMainLink() throws Exception {
-        sendDispatch(1, "bulk", LARGE);
+    void closedPayloadLinkLosesOnlyItsOwnAttempts() throws Exception {
+        sendDispatch(1, "critical", LARGE);
+        Received critical = requests.take();
+        sendDispatch(2, "bulk", LARGE);
+
         requests.take().link().close();
-        assertThat(mainLinkClosed.get()).isEqualTo("connection closed");
+
+        assertThat(lostAttemptIds.take()).isEqualTo(2);
+        sendResult(critical, LARGE);
+        assertThat(results.take()).isEqualTo(LARGE);
+        sendDispatch(3, "bulk", LARGE);
+        assertThat(requests.take().payload().readableBytes()).isEqualTo(LARGE.length);
+        assertThat(lostAttemptIds).isEmpty();
+        assertThat(mainLinkClosed).isNotDone();
+    }
+
+    @Test
+    void probeAndCancelOfALargeAttemptOvertakePayloadsAndNameItsChannel() throws Exception {
+        sendDispatch(1, "bulk", LARGE);
+        long channelId = requests.take().message().getChannelId();
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        gatewayIo.getBulkLoops().getFirst().execute(unblocked::join);
+
+        gatewayLoop.execute(() -> {
+            channel.join()
+                    .send(GatewayMessage.newBuilder()
+                            .setProbe(Probe.newBuilder().setAttemptId(1))
+                            .build());
+            channel.join()
+                    .send(GatewayMessage.newBuilder()
+                            .setCancel(Cancel.newBuilder().setAttemptId(1))
+                            .build());
+        });
+        List<GatewayMessage> received = List.of(requests.take().message(), mainLinkCancels.take());
+        unblocked.complete(null);
+
+        assertThat(channelId).isNotZero();
+        assertThat(received).extracting(GatewayMessage::getChannelId).containsOnly(channelId);
+        assertThat(gatewayLoop.callAndWait(() -> channel.join().getTransferredBytes(1)))
+                .isGreaterThan(LARGE.length);
     }
 
     private Security createSecurity(NodeRole role) {
@@ -228,7 +269,9 @@ class DispatchChannelTest {
 
         @Override
         public void onMessage(GatewayMessage message, ByteBuf payload) {
-            if (workerLoop.getEventLoop().inEventLoop()) {
+            if (message.hasCancel() && link.getPayloadPriority() == null) {
+                mainLinkCancels.add(message);
+            } else if (workerLoop.getEventLoop().inEventLoop()) {
                 requests.add(new Received(message, Unpooled.copiedBuffer(payload), link));
             }
         }

@@ -62,6 +62,11 @@ final class FrameDecoder {
         return complete ? body : null;
     }
 
+    /** Returns how many of the next bytes belong to a fragment that has begun. */
+    int getMissingFragmentBytes() {
+        return missingFragmentBytes;
+    }
+
     void releaseFragments() {
         if (fragments != null) {
             fragments.release();

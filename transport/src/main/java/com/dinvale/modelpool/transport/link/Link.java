@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public final class Link<S extends MessageLite> {
     private final Queue<QueuedBody> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
     private long largeBodyBytes;
+    private final AtomicLong fragmentByteCount = new AtomicLong();
     private boolean flushScheduled;
     private boolean closing;
     private volatile boolean closedLocally;
@@ -155,6 +157,15 @@ public final class Link<S extends MessageLite> {
         return largeBodyBytes + (closing ? 0 : Math.min(channel.bytesBeforeWritable(), MAX_PENDING_BYTES));
     }
 
+    /** Returns the bytes of fragments that the link has sent and received. Any thread may call this. */
+    public long getFragmentBytes() {
+        return fragmentByteCount.get();
+    }
+
+    void addFragmentBytes(int byteCount) {
+        fragmentByteCount.addAndGet(byteCount);
+    }
+
     public Channel getChannel() {
         return channel;
     }
@@ -204,6 +215,7 @@ public final class Link<S extends MessageLite> {
                     Unpooled.wrappedBuffer(body.readSlice(fragmentBytes).nioBuffers());
             ByteBuf owner = largeBodies.element().owner().retain();
             largeBodyBytes -= fragmentBytes;
+            addFragmentBytes(fragmentBytes);
             if (!body.isReadable()) {
                 largeBodies.remove().owner().release();
             }

@@ -111,6 +111,9 @@ final class LinkHandler<R extends MessageLite, S extends MessageLite> extends By
         if (failure != null || (link != null && link.isClosedLocally())) {
             input.skipBytes(input.readableBytes());
         } else if (link != null) {
+            if (frames.getMissingFragmentBytes() > 0) {
+                link.addFragmentBytes(Math.min(frames.getMissingFragmentBytes(), input.readableBytes()));
+            }
             ByteBuf body = frames.readBody(input);
             if (body != null) {
                 try {

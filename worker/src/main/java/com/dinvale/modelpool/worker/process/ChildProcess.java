@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.runtime.Linux;
 import com.dinvale.modelpool.runtime.ModelProtocol;
@@ -24,11 +25,18 @@ import org.slf4j.LoggerFactory;
 /** The operating system's side of a model process. Confined to the worker's loop; what may block runs on the launcher. */
 final class ChildProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
+    private static final int SIGNAL_STATUS_OFFSET = 128;
+
+    /** SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE and SIGSEGV. */
+    private static final Set<Integer> FATAL_SIGNALS = Set.of(4, 5, 6, 7, 8, 11);
+
+    /** The exit status of a JVM that has caught a fatal signal. */
+    private static final int JVM_CRASH_STATUS = 1;
 
     /** Receives the end of the process, exactly once. */
     interface ExitListener {
         /** {@code kind} is null for a crash. */
-        void onExit(ReplicaFailure.@Nullable Kind kind, String message);
+        void onExit(ReplicaFailure.@Nullable Kind kind, ReplicaCrash.Cause cause, String message);
     }
 
     private final ProcessContext context;
@@ -62,7 +70,10 @@ final class ChildProcess {
                         .start();
             } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 context.loop()
-                        .execute(() -> exitListener.onExit(null, "cannot start the model process: " + e.getMessage()));
+                        .execute(() -> exitListener.onExit(
+                                null,
+                                ReplicaCrash.Cause.EXTERNAL,
+                                "cannot start the model process: " + e.getMessage()));
                 return;
             }
             applyPriority(child, priority, priority == Priority.CRITICAL ? null : CpuRank.LOADING);
@@ -99,19 +110,32 @@ final class ChildProcess {
             case ModelProtocol.OUT_OF_MEMORY_STATUS ->
                 listener.onExit(
                         ReplicaFailure.Kind.MEMORY_EXCEEDED,
+                        ReplicaCrash.Cause.EXIT,
                         MemoryLimit.describeExcess("the program", model.getMemoryBytes()));
             case ModelProtocol.STOPPED_STATUS ->
-                listener.onExit(ReplicaFailure.Kind.HUNG, "the program is stopped by a signal");
+                listener.onExit(
+                        ReplicaFailure.Kind.HUNG, ReplicaCrash.Cause.EXTERNAL, "the program is stopped by a signal");
             case ModelProtocol.ARTIFACT_CHANGED_STATUS ->
-                listener.onExit(null, "a file of the unpacked artifact was changed, added or removed");
+                listener.onExit(
+                        null,
+                        ReplicaCrash.Cause.EXTERNAL,
+                        "a file of the unpacked artifact was changed, added or removed");
             default ->
                 listener.onExit(
                         null,
+                        classifyExit(status),
                         (hasProgram ? "the program " : "the model process ")
-                                + (status > 128
-                                        ? "was killed by signal " + (status - 128)
+                                + (status > SIGNAL_STATUS_OFFSET
+                                        ? "was killed by signal " + (status - SIGNAL_STATUS_OFFSET)
                                         : "exited with status " + status));
         }
+    }
+
+    private ReplicaCrash.Cause classifyExit(int status) {
+        if (FATAL_SIGNALS.contains(status - SIGNAL_STATUS_OFFSET) || (status == JVM_CRASH_STATUS && !hasProgram)) {
+            return ReplicaCrash.Cause.FATAL_SIGNAL;
+        }
+        return status > SIGNAL_STATUS_OFFSET ? ReplicaCrash.Cause.EXTERNAL : ReplicaCrash.Cause.EXIT;
     }
 
     boolean isSpawned() {

@@ -36,6 +36,8 @@ public final class ModelCommand {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-CreateCoredumpOnCrash",
             "-XX:+ErrorFileToStderr",
+            // The report of a crash takes 300 ms, in which gateways hedge its request to further replicas.
+            "-XX:+SuppressFatalErrorMessage",
             "-XX:-AOTReplayTraining",
             "-Xrs",
             "-Xlog:disable",

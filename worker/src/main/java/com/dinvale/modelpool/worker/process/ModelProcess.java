@@ -2,7 +2,9 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.artifact.VerifiedImage;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
@@ -93,8 +95,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     public void startProcess() {
         state = State.STARTING;
         reservedNanos = context.loop().getNanos();
-        child.startProcess(model.getPriority(), this::onSpawned, (kind, message) -> {
-            reportFailure(kind == null ? getCrashKind() : kind, message);
+        child.startProcess(model.getPriority(), this::onSpawned, (kind, cause, message) -> {
+            reportFailure(kind == null ? getCrashKind() : kind, cause, message);
             finishExit();
         });
         image.loadImage().whenCompleteAsync(this::onImageLoaded, context.loop());
@@ -344,7 +346,15 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     private void reportFailure(ReplicaFailure.Kind kind, String message) {
+        reportFailure(kind, ReplicaCrash.Cause.EXTERNAL, message);
+    }
+
+    private void reportFailure(ReplicaFailure.Kind kind, ReplicaCrash.Cause cause, String message) {
         if (state != State.STOPPED) {
+            List<InputChecksum> inputs = runner == null ? List.of() : runner.listInputs();
+            if (!inputs.isEmpty()) {
+                events.onCrashed(cause, inputs);
+            }
             events.onFailed(kind, message);
         }
     }

@@ -3,10 +3,12 @@ package com.dinvale.modelpool.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.InputChecksum;
 import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
+import com.dinvale.modelpool.transport.link.PayloadChecksums;
 import com.dinvale.modelpool.worker.process.RequestThread.State;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -208,6 +210,18 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             }
         }
         return null;
+    }
+
+    /** Returns the inputs of the requests that the process holds, cancelled ones included. */
+    List<InputChecksum> listInputs() {
+        return requests.stream().map(request -> computeChecksum(request.input)).toList();
+    }
+
+    private static InputChecksum computeChecksum(ByteBuf input) {
+        return InputChecksum.newBuilder()
+                .setByteCount(input.readableBytes())
+                .setChecksum(PayloadChecksums.computeChecksum(input))
+                .build();
     }
 
     /** The process is being killed. No completion runs afterwards. */
