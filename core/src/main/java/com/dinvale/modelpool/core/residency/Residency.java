@@ -310,11 +310,11 @@ final class Residency<P> {
                     .setExclusiveSlots(slotReplica.getExclusiveSlotCount())
                     .setReservedShare(slotReplica.getReservedShare())
                     .setMemoryBytes(memoryBytes)
+                    .setRuntime(runtime)
                     .setLoadNanos(loadNanos)
                     .setServiceNanos(listedServiceNanos);
             if (forLeader) {
                 status.setPeakMemoryBytes(peakMemoryBytes)
-                        .setRuntime(runtime)
                         .setStarting(state == ReplicaState.FETCHING && !processRunning);
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();

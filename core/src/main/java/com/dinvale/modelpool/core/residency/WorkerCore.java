@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.residency;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
@@ -15,7 +16,9 @@ import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 
 /** A whole worker without I/O: its policy, replicas, slots and dispatch endpoint. */
 public final class WorkerCore<P> {
@@ -41,6 +44,7 @@ public final class WorkerCore<P> {
     private final DispatchEndpoint<P> endpoint;
     private final Residency<P> residency;
     private final Queue<ReplicaFailure> unreportedFailures = new ArrayDeque<>();
+    private final Map<String, ModelRouting> routingsByModel = new TreeMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
     private long assignmentTerm;
@@ -133,6 +137,7 @@ public final class WorkerCore<P> {
             }
             assignmentTerm = assignment.getTerm();
             assignmentSequence = assignment.getSequence();
+            assignment.getRoutingsList().forEach(routing -> routingsByModel.put(routing.getModel(), routing));
             residency.applyAssignment(assignment, policy);
             publishChanges();
         }
@@ -166,12 +171,17 @@ public final class WorkerCore<P> {
     }
 
     private void publishTable() {
+        List<ReplicaStatus> replicas = residency.listReplicas(false);
+        routingsByModel
+                .keySet()
+                .retainAll(replicas.stream().map(ReplicaStatus::getModel).toList());
         endpoint.publishTable(ReplicaTable.newBuilder()
                 .setWorkerId(workerId)
                 .setClusterId(policy.getPolicy().getClusterId())
                 .setPolicyRevision(policy.getRevision())
                 .setSlotCount(spec.getSlotCount())
-                .addAllReplicas(residency.listReplicas(false))
+                .addAllReplicas(replicas)
+                .addAllRoutings(routingsByModel.values())
                 .build());
     }
 

@@ -191,7 +191,9 @@ public final class DispatchEndpoint<P> {
             SlotReplica<P> replica = slots.findAcceptingReplica(dispatch.getModel(), dispatch.getDigest());
             if (!approved || replica == null) {
                 payloads.release(input);
-                sendRefusal(dispatch, approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED, 0, 0);
+                sendRefusal(
+                        dispatch,
+                        Refused.newBuilder().setCause(approved ? Refused.Cause.NOT_READY : Refused.Cause.NOT_APPROVED));
                 return;
             }
             SessionAttempt attempt = new SessionAttempt(dispatch, replica, input);
@@ -232,16 +234,9 @@ public final class DispatchEndpoint<P> {
             sendMessage(WorkerMessage.newBuilder().setProbeReply(reply), null);
         }
 
-        private void sendRefusal(Dispatch dispatch, Refused.Cause cause, long freeInNanos, int backlog) {
-            getCounter(refusalCounts, cause).incrementAndGet();
-            sendMessage(
-                    WorkerMessage.newBuilder()
-                            .setRefused(Refused.newBuilder()
-                                    .setAttemptId(dispatch.getAttemptId())
-                                    .setCause(cause)
-                                    .setFreeInNanos(freeInNanos)
-                                    .setBacklog(backlog)),
-                    null);
+        private void sendRefusal(Dispatch dispatch, Refused.Builder refused) {
+            getCounter(refusalCounts, refused.getCause()).incrementAndGet();
+            sendMessage(WorkerMessage.newBuilder().setRefused(refused.setAttemptId(dispatch.getAttemptId())), null);
         }
 
         private void sendTable() {
@@ -282,7 +277,13 @@ public final class DispatchEndpoint<P> {
                 if (getState() == State.QUEUED) {
                     payloads.release(input);
                 }
-                sendRefusal(dispatch, cause, freeInNanos, slots.getEstimator().countBacklog(replica));
+                sendRefusal(
+                        dispatch,
+                        Refused.newBuilder()
+                                .setCause(cause)
+                                .setFreeInNanos(freeInNanos)
+                                .setBacklog(slots.getEstimator().countBacklog(replica))
+                                .setRunNanos(getRunNanos(scheduler.getNanos())));
             }
 
             @Override
@@ -308,7 +309,7 @@ public final class DispatchEndpoint<P> {
                     }
                     if (pending) {
                         // The digest was revoked while the attempt ran, so its result never leaves the worker.
-                        sendRefusal(dispatch, Refused.Cause.NOT_APPROVED, 0, 0);
+                        sendRefusal(dispatch, Refused.newBuilder().setCause(Refused.Cause.NOT_APPROVED));
                     }
                     return;
                 }

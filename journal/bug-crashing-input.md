@@ -1,0 +1,17 @@
+# One crashing input killed most of a reserve
+
+Found by a model-run black-box test of workers: `INT64_MIN / -1` in an ONNX `Div` killed up to four of six critical replicas and was never
+quarantined; through two gateways it killed seven. A review added that an input which ran beside it twice was quarantined with it.
+
+**Cause.** The JVM wrote its crash report for 300 ms, in which the gateway hedged. Crashes counted only within one call, not for cancelled
+attempts, and in one gateway.
+
+**Fix.** Model processes write no crash report. The worker tells every gateway the cause of a crash and the checksums of all inputs in the
+process. `InputQuarantine` attributes a crash to the input that was in more crashes than the others. One fatal signal with a single input
+quarantines it; other crashes need two. A kill from outside counts only if one request meets two, because otherwise killing two processes would
+quarantine a frequent input.
+
+**Cost.** A request that is alone in a process that raises a fatal signal is not retried, even if the input was not the cause.
+`--model-java-options=-XX:-SuppressFatalErrorMessage` restores the report. Workers of 0.3.0 report no inputs, so their crashes quarantine nothing.
+
+**Tests.** `PoisonRequestTest`: `crashesCountAcrossGatewaysAndAfterTheDeadline`, `inputThatRanBesideACrashingOneIsNotQuarantined`.
