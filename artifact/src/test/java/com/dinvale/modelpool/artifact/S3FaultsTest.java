@@ -14,8 +14,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
@@ -44,6 +47,8 @@ class S3FaultsTest {
     private final Map<String, byte[]> objects = new ConcurrentHashMap<>();
     private final Queue<ErrorReply> errors = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean corruptNextContent = new AtomicBoolean();
+    private final Queue<Integer> deletionStatuses = new ConcurrentLinkedQueue<>();
+    private final Queue<URI> contentDeletions = new ConcurrentLinkedQueue<>();
     private HttpServer server;
     private TransferFleet fleet;
     private ArtifactStore store;
@@ -111,6 +116,42 @@ class S3FaultsTest {
                 .hasMessageNotContaining("secret");
     }
 
+    /** Status 0 stands for a connection that is closed without a reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {504, 0})
+    void pushIsRefusedWhileAFailedDeletionMayStillArrive(int status) {
+        String digest = store.pushFile(file).getDigest();
+        deletionStatuses.add(status);
+
+        assertThat(store.deleteArtifact(digest, Duration.ZERO)).isTrue();
+
+        assertThatThrownBy(() -> store.pushFile(file)).hasMessageContaining("is deleting");
+    }
+
+    @Test
+    void deletionExpiresAtTheServerAndBlocksNoLaterPush() {
+        assertThat(store.deleteArtifact(store.pushFile(file).getDigest(), Duration.ZERO))
+                .isTrue();
+
+        assertThat(contentDeletions.remove()).hasParameter("X-Amz-Expires", "300");
+        store.verifyArtifact(store.pushFile(file).getDigest());
+    }
+
+    private void deleteObject(HttpExchange exchange, String key) throws IOException {
+        if (!key.contains(".")) {
+            contentDeletions.add(exchange.getRequestURI());
+        }
+        Integer status = deletionStatuses.poll();
+        if (status == null) {
+            objects.remove(key);
+            sendReply(exchange, 204, new byte[0]);
+        } else if (status == 0) {
+            exchange.close();
+        } else {
+            sendReply(exchange, status, new byte[0]);
+        }
+    }
+
     private void handleRequest(HttpExchange exchange) throws IOException {
         byte[] body = exchange.getRequestBody().readAllBytes();
         String key = exchange.getRequestURI()
@@ -123,6 +164,8 @@ class S3FaultsTest {
             sendError(exchange, error);
         } else if (exchange.getRequestMethod().equals("PUT")) {
             putObject(exchange, key, body);
+        } else if (exchange.getRequestMethod().equals("DELETE")) {
+            deleteObject(exchange, key);
         } else if (key.isEmpty()) {
             sendReply(exchange, 200, listObjects().getBytes(UTF_8));
         } else if (range == null) {
@@ -152,7 +195,7 @@ class S3FaultsTest {
     private String listObjects() {
         return objects.entrySet().stream()
                 .map(object -> "<Contents><Key>" + object.getKey() + "</Key><Size>" + object.getValue().length
-                        + "</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>")
+                        + "</Size><LastModified>" + Instant.now() + "</LastModified></Contents>")
                 .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
     }
 

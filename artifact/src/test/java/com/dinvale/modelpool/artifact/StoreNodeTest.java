@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
+import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -220,6 +224,55 @@ class StoreNodeTest {
             assertThatThrownBy(() -> fleet.client.pushFile(file))
                     .isInstanceOf(InvalidInputException.class)
                     .hasMessageContaining(file.toString());
+        }
+    }
+
+    @Test
+    void truncatedArtifactCannotBeApproved() throws IOException {
+        Files.write(fleet.getStoredFile(artifact), new byte[0]);
+
+        assertThatThrownBy(() -> fleet.client.findArtifact(artifact.getDigest()))
+                .hasMessageContaining("must be pushed again");
+    }
+
+    @Test
+    void damagedChunkHashCannotBeApproved() throws IOException {
+        Path file = Path.of(fleet.getStoredFile(artifact) + ".manifest");
+        byte[] manifest = Files.readAllBytes(file);
+        manifest[manifest.length - 1] ^= 1;
+        Files.write(file, manifest);
+
+        assertThatThrownBy(() -> fleet.client.findArtifact(artifact.getDigest()))
+                .hasMessageContaining("must be pushed again");
+        fleet.pushArtifact(SIZE, 1);
+        assertThat(fleet.client.findArtifact(artifact.getDigest())).contains(artifact);
+    }
+
+    @Test
+    void nodeClientStopsTrustingARemovedAuthority() throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(fleet.directory.resolve("old"));
+        Path storeTls = fleet.directory.resolve("store-tls");
+        Path clientTls = fleet.directory.resolve("client-tls");
+        authority.issueCertificate(NodeRole.STORE, List.of("127.0.0.1"), Duration.ofDays(1), storeTls);
+        authority.issueCertificate(NodeRole.CONTROLLER, List.of(), Duration.ofDays(1), clientTls);
+        StoreNode store = new StoreNode(
+                fleet.createNode("tls-store", 0, new Security(storeTls, false)),
+                fleet.directory.resolve("token"),
+                0,
+                true);
+        Security security = new Security(clientTls, false);
+        try (ArtifactStore client = ArtifactStores.open("https://127.0.0.1:" + store.getPort(), security, null)) {
+            assertThat(client.listArtifacts()).isEmpty();
+
+            Files.copy(
+                    new CertificateAuthority(fleet.directory.resolve("new")).getCertificateFile(),
+                    clientTls.resolve("ca.crt"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            security.getCredentials().reloadChangedFiles();
+
+            assertThatThrownBy(client::listArtifacts).hasMessageContaining("SSLHandshakeException");
+        } finally {
+            store.drainAndStop();
         }
     }
 }
