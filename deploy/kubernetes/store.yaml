@@ -18,15 +18,6 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: {matchLabels: {app: modelpool, role: store}}
-      # A mounted secret is readable by the group; the token file must have mode 0600.
-      initContainers:
-        - name: copy-token
-          image: modelpool
-          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          command: [install, --mode=600, /secret/admin.token, /run/modelpool/admin.token]
-          volumeMounts:
-            - {name: secret, mountPath: /secret}
-            - {name: token, mountPath: /run/modelpool}
       containers:
         - name: store
           image: modelpool
@@ -50,8 +41,7 @@ spec:
             - {name: token, mountPath: /run/modelpool}
       volumes:
         - {name: tls, secret: {secretName: store-tls}}
-        - {name: secret, secret: {secretName: admin-token}}
-        - {name: token, emptyDir: {medium: Memory}}
+        - {name: token, secret: {secretName: admin-token, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}

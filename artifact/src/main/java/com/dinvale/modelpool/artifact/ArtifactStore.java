@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -46,6 +47,27 @@ public interface ArtifactStore extends AutoCloseable {
 
     /** Deletes an artifact and returns true, unless it is absent or was pushed or looked up within {@code minimumIdleTime}. */
     boolean deleteArtifact(String digest, Duration minimumIdleTime);
+
+    /** Records durably that the cluster with this id relies on the store. */
+    void registerCluster(String clusterId);
+
+    /** Returns the location of each cluster's registration, by id. */
+    Map<String, String> listClusters();
+
+    /** Returns why {@code clusterId} may delete nothing; empty if it is the only registered cluster. */
+    default Optional<String> findDeletionConflict(String clusterId) {
+        Map<String, String> others = new TreeMap<>(listClusters());
+        boolean registered = others.remove(clusterId) != null;
+        if (!others.isEmpty()) {
+            return Optional.of(
+                    "another cluster uses this store, and may need any of its artifacts; give each cluster its own store or prefix. If that cluster is gone, or is this one before a restore, delete "
+                            + String.join(", ", others.values()));
+        }
+        return registered
+                ? Optional.empty()
+                : Optional.of("the leader has not registered cluster " + clusterId
+                        + " in this store; check that --store is the controllers' store, and that they reach it");
+    }
 
     /** Returns a {@link StoreGrant}; empty if the store does not accept {@code rootToken}, which S3 never does. */
     default Optional<String> requestGrant(String rootToken, StoreGrant.Access access) {

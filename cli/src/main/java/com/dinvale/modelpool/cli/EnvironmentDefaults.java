@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +17,9 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
     private static final Set<String> REMOTE_OPTIONS =
             Set.of("--controllers", "--token-file", "--ca-file", "--store", "--gateway-addresses", "--key-file");
 
+    /** The options of {@code set} that name a model's fields. Other commands use the same names for other values. */
+    private static final Set<String> FIELD_OPTIONS = Set.of("--slots", "--replicas", "--rate", "--burst");
+
     private final Map<String, String> environment;
     private final Set<String> givenOptions;
 
@@ -28,7 +32,10 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
 
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
-        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+        if (!(argument instanceof OptionSpec option)
+                || option.usageHelp()
+                || option.versionHelp()
+                || isOverridden(option)) {
             return null;
         }
         String name = option.longestName();
@@ -39,6 +46,13 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
             return value.matches("\\d+") ? value : null;
         }
         return selectsAnotherCluster(option) ? null : value;
+    }
+
+    /** A given flag must have no default from the environment, because picocli sets it to the opposite of its default. */
+    private boolean isOverridden(OptionSpec option) {
+        boolean field = FIELD_OPTIONS.contains(option.longestName())
+                && option.command().parent().name().equals("set");
+        return !Collections.disjoint(givenOptions, field ? FIELD_OPTIONS : List.of(option.names()));
     }
 
     /** A cluster that the command line names takes precedence over one that the environment names. */

@@ -39,7 +39,13 @@ public final class Main {
         if (Boolean.getBoolean("modelpool.preload")) {
             preloadLibraries();
         }
-        System.exit(createCommandLine(arguments).execute(arguments));
+        CommandLine commandLine = createCommandLine(arguments);
+        int status = commandLine.execute(arguments);
+        if (status == 0 && System.out.checkError()) {
+            commandLine.getErr().println("modelpool: cannot write to standard output; the output is incomplete");
+            status = 1;
+        }
+        System.exit(status);
     }
 
     /** Initializes Jackson and TLS while the arguments are parsed; in a client command, the three take about equally long. */

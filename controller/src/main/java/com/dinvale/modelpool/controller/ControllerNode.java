@@ -3,9 +3,13 @@ package com.dinvale.modelpool.controller;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolFile;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.controller.admin.AdminServer;
 import com.dinvale.modelpool.controller.admin.ArtifactLookup;
 import com.dinvale.modelpool.controller.admin.CredentialRoutes;
@@ -25,6 +29,7 @@ import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
 import com.dinvale.modelpool.controller.raft.PeerRequestHandler;
 import com.dinvale.modelpool.controller.raft.RaftMember;
+import com.dinvale.modelpool.controller.store.StoreMaintenance;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.NodeSettings;
 import com.dinvale.modelpool.transport.RunningNode;
@@ -33,6 +38,7 @@ import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +58,7 @@ public final class ControllerNode implements RunningNode {
 
     private final PeerNetwork network;
     private final MemberSupervisor supervisor;
+    private final EpochOperations epochs;
     private final MemberRoutes memberRoutes;
     private final ArtifactLookup artifacts;
     private final ControllerSettings settings;
@@ -69,12 +76,13 @@ public final class ControllerNode implements RunningNode {
         network = new PeerNetwork(node.security());
         MemberStatus identity = MemberStatus.newBuilder()
                 .setId(id)
+                .setPoolSchemaVersion(ModelSchema.VERSION)
                 .setLinkAddress(node.getAdvertisedAddress(settings.linkPort()).toString())
                 .setHttpAddress(node.getAdvertisedAddress(node.httpPort()).toString())
                 .build();
         supervisor = new MemberSupervisor(identity, node.dataDirectory(), settings.peers(), network);
-        artifacts = new ArtifactLookup(settings.artifactFinder(), adminExecutor);
-        EpochOperations epochs = new EpochOperations(supervisor);
+        artifacts = new ArtifactLookup(this::findArtifacts, adminExecutor);
+        epochs = new EpochOperations(supervisor);
         memberRoutes = new MemberRoutes(epochs, loop, adminExecutor);
 
         metrics = new ControllerMetrics(supervisor, () -> term);
@@ -147,13 +155,32 @@ public final class ControllerNode implements RunningNode {
                 next.getPolicy().getRevision());
         metrics.recordTermStart();
         PlacementService placement = new PlacementService(next, next, placementMetrics);
-        next.startServices(new FenceService(next), List.of(placement));
-        PoolRoutes poolRoutes = new PoolRoutes(next, artifacts, placement::getLiveWorkers, loop, adminExecutor);
+        ArtifactStore store = settings.store();
+        next.startServices(
+                new FenceService(next),
+                store == null
+                        ? List.of(placement)
+                        : List.of(
+                                placement,
+                                new StoreMaintenance(
+                                        store,
+                                        settings.adminTokenFile(),
+                                        next,
+                                        placement::listHolders,
+                                        loop,
+                                        adminExecutor)));
+        PoolRoutes poolRoutes = new PoolRoutes(
+                next,
+                artifacts,
+                placement::getLiveWorkers,
+                () -> epochs.pollStatuses().values(),
+                loop,
+                adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();
         StoreAccessRoutes storeRoutes = new StoreAccessRoutes(
                 settings.storeLocation(),
-                settings.bundledStore(),
+                store instanceof StoreClient bundledStore ? bundledStore : null,
                 settings.adminTokenFile(),
                 next,
                 loop,
@@ -164,6 +191,15 @@ public final class ControllerNode implements RunningNode {
         storeRoutes.registerRoutes(next.getRoutes());
         memberRoutes.registerLeaderRoutes(next.getRoutes(), next, member.getGroup());
         return next;
+    }
+
+    /** Registers the cluster first, so that no other cluster's collection deletes what this one then approves. Blocks. */
+    private Map<String, ApprovedArtifact> findArtifacts(List<String> digests) {
+        RaftMember member = supervisor.findMember();
+        if (member != null && settings.store() != null) {
+            settings.store().registerCluster(StoreAccessRoutes.getRegistrationId(member.getState()));
+        }
+        return settings.artifactFinder().apply(digests);
     }
 
     private LeaderEndpoint.@Nullable Leader findLeader() {

@@ -2,7 +2,7 @@ package com.dinvale.modelpool.controller;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
-import com.dinvale.modelpool.artifact.store.StoreClient;
+import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.transport.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the Raft address of every controller, this one included, by id
  * @param storeLocation the body of {@code GET /v1/store}, by which client commands find the store; no credentials
  * @param artifactFinder looks digests up in the store; it blocks, and throws if the store is down
- * @param bundledStore null if the store is S3
+ * @param store null for a controller without one, as in a training run
  */
 public record ControllerSettings(
         NodeSettings node,
@@ -26,4 +26,4 @@ public record ControllerSettings(
         Path adminTokenFile,
         Map<String, String> storeLocation,
         Function<List<String>, Map<String, ApprovedArtifact>> artifactFinder,
-        @Nullable StoreClient bundledStore) {}
+        @Nullable ArtifactStore store) {}

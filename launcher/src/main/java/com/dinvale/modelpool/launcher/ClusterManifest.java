@@ -57,7 +57,16 @@ public record ClusterManifest(
                 throw new InvalidInputException(
                         file + " has format_version " + version + "; this release reads " + FORMAT_VERSION);
             }
-            return MAPPER.readValue(file, ClusterManifest.class);
+            ClusterManifest manifest = MAPPER.readValue(file, ClusterManifest.class);
+            Path original = Path.of(manifest.adminTokenFile).resolveSibling(FILE_NAME);
+            if (Files.exists(original) && !Files.isSameFile(original, file)) {
+                throw new InvalidInputException(
+                        file + " is a copy of " + original
+                                + ", and names that cluster's ports and processes; stop and remove the original to use the copy, or restore a backup into a new cluster");
+            }
+            return manifest;
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read " + file + ": " + e, e);
         } catch (JacksonException e) {
             throw new InvalidInputException("cannot read " + file + ": " + e.getOriginalMessage(), e);
         }
@@ -67,6 +76,7 @@ public record ClusterManifest(
         Path temporary = directory.resolve(FILE_NAME + ".new");
         try {
             MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporary, this);
+            SecretFiles.syncFile(temporary);
             Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException | JacksonException e) {
             throw new OperationFailedException("cannot write " + temporary + ": " + e.getMessage(), e);

@@ -8,13 +8,16 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -57,11 +60,22 @@ public final class CertificateAuthority {
     public CertificateAuthority(Path directory) {
         certificateFile = directory.resolve(TlsCredentials.AUTHORITY_FILE);
         keyFile = directory.resolve(AUTHORITY_KEY_FILE);
-        if (Files.exists(certificateFile) || Files.exists(keyFile)) {
-            return;
+        // The certificate is written last.
+        if (certificateFile.toFile().length() == 0) {
+            createAuthority(directory, certificateFile, keyFile);
         }
-        try {
-            Files.createDirectories(directory);
+    }
+
+    /** Holds a lock, so that concurrent commands use one authority. */
+    private static synchronized void createAuthority(Path directory, Path certificateFile, Path keyFile) {
+        try (FileChannel lockFile = FileChannel.open(
+                Files.createDirectories(directory).resolve(".lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+            lockFile.lock();
+            if (Files.exists(certificateFile) || Files.exists(keyFile)) {
+                return;
+            }
             KeyPair keys = generateKeys();
             X500Name name = new X500Name("CN=modelpool authority " + new BigInteger(48, RANDOM).toString(16));
             X509v3CertificateBuilder certificate = createBuilder(name, name, keys, AUTHORITY_VALIDITY)
@@ -80,8 +94,9 @@ public final class CertificateAuthority {
     /** Writes the three files of {@link TlsCredentials} to {@code outputDirectory}, for {@code hosts} (names or addresses). */
     public void issueCertificate(NodeRole role, List<String> hosts, Duration validity, Path outputDirectory) {
         try {
-            X509CertificateHolder authority = readPem(certificateFile, X509CertificateHolder.class);
             PrivateKey authorityKey = new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class));
+            List<X509Certificate> authorities = NodeIdentity.readCertificates(certificateFile.toFile());
+            X509CertificateHolder authority = selectIssuer(authorities, authorityKey);
             KeyPair keys = generateKeys();
             X500Name subject = new X500NameBuilder()
                     .addRDN(BCStyle.OU, role.getLabel())
@@ -107,8 +122,12 @@ public final class CertificateAuthority {
                                 .toArray(GeneralName[]::new)));
             }
             Files.createDirectories(outputDirectory);
-            Files.writeString(
-                    outputDirectory.resolve(TlsCredentials.AUTHORITY_FILE), Files.readString(certificateFile));
+            Path trustedFile = outputDirectory.resolve(TlsCredentials.AUTHORITY_FILE);
+            // During a rotation the node must go on trusting the other authority.
+            if (trustedFile.toFile().length() == 0
+                    || !NodeIdentity.readCertificates(trustedFile.toFile()).containsAll(authorities)) {
+                Files.writeString(trustedFile, Files.readString(certificateFile));
+            }
             writeCredentials(
                     certificate,
                     authorityKey,
@@ -118,6 +137,16 @@ public final class CertificateAuthority {
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new OperationFailedException("cannot issue a certificate to " + outputDirectory + ": " + e, e);
         }
+    }
+
+    private X509CertificateHolder selectIssuer(List<X509Certificate> authorities, PrivateKey key)
+            throws GeneralSecurityException, IOException {
+        for (X509Certificate authority : authorities) {
+            if (NodeIdentity.isKeyOf(key, authority)) {
+                return new X509CertificateHolder(authority.getEncoded());
+            }
+        }
+        throw new InvalidInputException(keyFile + " is not the key of any certificate in " + certificateFile);
     }
 
     private static GeneralName createName(String host) {
@@ -163,7 +192,7 @@ public final class CertificateAuthority {
         String certificatePem =
                 formatPem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
         SecretFiles.writeSecret(keyTarget, formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
-        Files.writeString(certificateTarget, certificatePem);
+        SecretFiles.syncFile(Files.writeString(certificateTarget, certificatePem));
     }
 
     private static String formatPem(Object value) throws IOException {

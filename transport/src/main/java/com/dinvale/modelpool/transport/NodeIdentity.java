@@ -21,8 +21,12 @@ final class NodeIdentity {
 
     /** Netty's PEM readers are open only to subclasses. */
     private abstract static class PemReader extends SslContext {
+        static List<X509Certificate> readCertificates(File file) throws GeneralSecurityException {
+            return List.of(toX509Certificates(file));
+        }
+
         static NodeIdentity readFiles(File certificateFile, File keyFile) throws GeneralSecurityException, IOException {
-            List<X509Certificate> chain = List.of(toX509Certificates(certificateFile));
+            List<X509Certificate> chain = readCertificates(certificateFile);
             // Netty may return a key of Bouncy Castle, which the JDK's providers do not accept.
             KeyFactory factory =
                     KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
@@ -41,21 +45,32 @@ final class NodeIdentity {
     /** Throws if the files do not match, as is the case between the replacement of one and of the other. */
     static NodeIdentity readFiles(File certificateFile, File keyFile) throws GeneralSecurityException, IOException {
         NodeIdentity identity = PemReader.readFiles(certificateFile, keyFile);
-        Signature signature = Signature.getInstance(
-                switch (identity.key.getAlgorithm()) {
-                    case "EC" -> "SHA256withECDSA";
-                    case "RSA" -> "SHA256withRSA";
-                    default -> identity.key.getAlgorithm();
-                });
-        signature.initSign(identity.key);
-        signature.update(CHALLENGE);
-        byte[] signed = signature.sign();
-        signature.initVerify(identity.chain.getFirst().getPublicKey());
-        signature.update(CHALLENGE);
-        if (!signature.verify(signed)) {
+        if (!isKeyOf(identity.key, identity.chain.getFirst())) {
             throw new InvalidKeyException(keyFile.getName() + " is not the key of " + certificateFile.getName());
         }
         return identity;
+    }
+
+    static boolean isKeyOf(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        if (!key.getAlgorithm().equals(certificate.getPublicKey().getAlgorithm())) {
+            return false;
+        }
+        Signature signature = Signature.getInstance(
+                switch (key.getAlgorithm()) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> key.getAlgorithm();
+                });
+        signature.initSign(key);
+        signature.update(CHALLENGE);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        signature.update(CHALLENGE);
+        return signature.verify(signed);
+    }
+
+    static List<X509Certificate> readCertificates(File file) throws GeneralSecurityException {
+        return PemReader.readCertificates(file);
     }
 
     PrivateKey getKey() {

@@ -2,10 +2,12 @@ package com.dinvale.modelpool.transport;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +60,13 @@ public final class TlsCredentials {
         GRPC_SERVER
     }
 
-    private record Loaded(Map<Usage, SslContext> contexts, Instant expiry) {}
+    private record Loaded(Map<Usage, SslContext> contexts, NodeIdentity identity, List<X509Certificate> authorities) {}
+
+    private record JdkContext(Loaded source, SSLContext context) {}
 
     private final Path directory;
     private final WatchedFiles<Loaded> files;
+    private @Nullable JdkContext jdkContext;
 
     TlsCredentials(Path directory) {
         this.directory = directory;
@@ -79,9 +86,32 @@ public final class TlsCredentials {
         return Objects.requireNonNull(files.getValue().contexts().get(usage)).newHandler(allocator);
     }
 
+    /** Returns a context for the JDK's HTTP client. It is the same object until the files change. */
+    public synchronized SSLContext getJdkClientContext() {
+        Loaded loaded = files.getValue();
+        if (jdkContext == null || !jdkContext.source().equals(loaded)) {
+            try {
+                jdkContext = new JdkContext(
+                        loaded,
+                        ((JdkSslContext) SslContextBuilder.forClient()
+                                        .sslProvider(SslProvider.JDK)
+                                        .keyStoreType(KEY_STORE_TYPE)
+                                        .keyManager(
+                                                loaded.identity().getKey(),
+                                                loaded.identity().getChain())
+                                        .trustManager(loaded.authorities())
+                                        .build())
+                                .context());
+            } catch (SSLException e) {
+                throw new OperationFailedException("cannot use the TLS credentials from " + directory + ": " + e, e);
+            }
+        }
+        return jdkContext.context();
+    }
+
     /** Returns when the certificate that new connections get expires. */
     public Instant getExpiry() {
-        return files.getValue().expiry();
+        return files.getValue().identity().getChain().getFirst().getNotAfter().toInstant();
     }
 
     /** Applies replaced files now instead of within a second. Blocks on the file system. */
@@ -127,6 +157,7 @@ public final class TlsCredentials {
     private Loaded loadFiles() {
         try {
             NodeIdentity identity = NodeIdentity.readFiles(getFile(CERTIFICATE_FILE), getFile(KEY_FILE));
+            List<X509Certificate> authorities = NodeIdentity.readCertificates(getFile(AUTHORITY_FILE));
             Map<Usage, SslContext> contexts = new EnumMap<>(Usage.class);
             for (Usage usage : Usage.values()) {
                 contexts.put(
@@ -134,11 +165,10 @@ public final class TlsCredentials {
                         createBuilder(usage, identity.getKey(), identity.getChain())
                                 .sslProvider(selectProvider(identity.getKey()))
                                 .keyStoreType(KEY_STORE_TYPE)
-                                .trustManager(getFile(AUTHORITY_FILE))
+                                .trustManager(authorities)
                                 .build());
             }
-            return new Loaded(
-                    contexts, identity.getChain().getFirst().getNotAfter().toInstant());
+            return new Loaded(contexts, identity, authorities);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidInputException("cannot load TLS credentials from " + directory + ": " + e.getMessage(), e);
         }

@@ -1,10 +1,13 @@
 package com.dinvale.modelpool.transport;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +23,10 @@ public final class WatchedFiles<T> {
     private final String description;
     private final List<Path> files;
     private final Supplier<T> reader;
-    private List<Long> timestamps;
+    /** Of the files from which the value was read. */
+    private List<Map<String, Object>> attributes;
+
+    private String lastError = "";
     private volatile T value;
 
     /** {@code reader} throws {@link InvalidInputException} for unusable files; later, that keeps the previous value. */
@@ -28,7 +34,7 @@ public final class WatchedFiles<T> {
         this.description = description;
         this.files = List.copyOf(files);
         this.reader = reader;
-        timestamps = readTimestamps();
+        attributes = readAttributes();
         value = reader.get();
         WeakReference<WatchedFiles<T>> reference = new WeakReference<>(this);
         Thread.ofPlatform().name("file-watcher").daemon().start(() -> pollFiles(reference));
@@ -59,20 +65,33 @@ public final class WatchedFiles<T> {
 
     /** Blocks on the file system. */
     public synchronized void reloadChangedFiles() {
-        List<Long> current = readTimestamps();
+        List<Map<String, Object>> current = readAttributes();
         // Files that are all gone are being replaced, or their user has ended.
-        if (!current.equals(timestamps) && current.stream().anyMatch(timestamp -> timestamp != 0)) {
-            timestamps = current;
+        if (!current.equals(attributes) && !current.stream().allMatch(Map::isEmpty)) {
             try {
                 value = reader.get();
+                attributes = current;
+                lastError = "";
                 LOG.info("reloaded {}", description);
-            } catch (InvalidInputException e) {
-                LOG.warn("keeping the previous {}: {}", description, e.getMessage());
+            } catch (RuntimeException e) {
+                if (!lastError.equals(e.toString())) {
+                    lastError = e.toString();
+                    LOG.warn("keeping the previous {}: {}", description, e.getMessage());
+                }
             }
         }
     }
 
-    private List<Long> readTimestamps() {
-        return files.stream().map(file -> file.toFile().lastModified()).toList();
+    private List<Map<String, Object>> readAttributes() {
+        return files.stream().map(WatchedFiles::readFileAttributes).toList();
+    }
+
+    /** Returns what any replacement or write changes; an empty map for a missing file. */
+    private static Map<String, Object> readFileAttributes(Path file) {
+        try {
+            return Files.readAttributes(file, "unix:dev,ino,size,ctime,lastModifiedTime");
+        } catch (IOException e) {
+            return Map.of();
+        }
     }
 }

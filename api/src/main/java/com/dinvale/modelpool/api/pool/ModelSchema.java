@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,17 @@ public final class ModelSchema {
 
     /** The limit on the body of any inference request, and the upper bound of {@code max_request_size}. */
     public static final int MAX_REQUEST_BYTES = 64 << 20;
+
+    /** Rises with each release that adds a key. */
+    public static final int VERSION = 1;
+
+    /** A key that releases with a lower {@link #VERSION} than {@code version} may not know. */
+    public record AddedKey(String name, int version, Predicate<ModelPolicy> presence) {}
+
+    public static final List<AddedKey> ADDED_KEYS = List.of(
+            new AddedKey("canary", 1, model -> !model.getCanaryDigest().isEmpty()),
+            new AddedKey("max_request_size", 1, model -> model.getMaxRequestBytes() != 0),
+            new AddedKey("prefetch", 1, ModelPolicy::getPrefetchDisabled));
 
     private static final List<String> KEYS = List.of(
             "name",

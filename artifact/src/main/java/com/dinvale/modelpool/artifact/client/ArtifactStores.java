@@ -22,9 +22,7 @@ public final class ArtifactStores {
 
     /** Opens the store for a node, which presents its certificate if it has one. */
     public static ArtifactStore open(StoreLocation location, Security security, @Nullable String token) {
-        return location.isS3()
-                ? S3Store.open(location)
-                : new StoreClient(location.url(), () -> StoreClient.createNodeContext(security), () -> token);
+        return location.isS3() ? S3Store.open(location) : StoreClient.openAsNode(location.url(), security, token);
     }
 
     /** Opens the store for a caller that has no certificate. */

@@ -18,4 +18,9 @@ record S3Layout(String bucket, String keyPrefix) {
     String getKey(String digest, String suffix) {
         return keyPrefix + Digests.getHex(digest) + suffix;
     }
+
+    /** Returns the start of the keys of the clusters' registrations. They end in {@link #RETAINED}, which controllers may write. */
+    String getClusterPrefix() {
+        return keyPrefix + "cluster-";
+    }
 }

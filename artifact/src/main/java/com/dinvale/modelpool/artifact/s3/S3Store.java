@@ -4,7 +4,12 @@ import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.*;
+import com.dinvale.modelpool.artifact.ArtifactStore;
+import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreErrors;
+import com.dinvale.modelpool.artifact.StoreLocation;
+import com.dinvale.modelpool.artifact.StoredArtifact;
+import com.dinvale.modelpool.artifact.UploadSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -12,8 +17,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -27,16 +42,15 @@ import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
  * Artifacts in an S3 bucket, which must have read-after-write consistency. S3 has no lock, so an approval and a deletion
  * each write a marker and then look for the other's: whatever their timing, at least one sees the other and gives way.
  */
 public final class S3Store implements ArtifactStore {
-    /** An older deletion marker is that of a crashed collector. A live one gives up long before. */
-    private static final Duration DELETION_EXPIRY = Duration.ofMinutes(15);
-
-    private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(1);
+    /** The requests of an older deletion marker have expired, even with the 15 minutes of clock skew that S3 accepts. */
+    private static final Duration DELETION_EXPIRY = S3Deletion.VALIDITY.plusMinutes(16);
 
     /** A request outlasts about 15 s of throttling, and fails about 2 s after the server has become unreachable. */
     private static final RetryStrategy RETRIES = AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -69,7 +83,8 @@ public final class S3Store implements ArtifactStore {
                 .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .overrideConfiguration(configuration -> configuration.retryStrategy(RETRIES))
+                .overrideConfiguration(configuration ->
+                        configuration.retryStrategy(RETRIES).addExecutionInterceptor(S3Deletion.EMPTY_BODY))
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 .build();
         uploader = new S3Uploader(client, layout.bucket());
@@ -109,7 +124,9 @@ public final class S3Store implements ArtifactStore {
         Map<String, ListedObject> objects = listSuffixes(digest);
         objects.forEach((suffix, object) -> {
             if (suffix.startsWith(S3Layout.DELETING) && object.age().compareTo(DELETION_EXPIRY) < 0) {
-                throw new OperationFailedException("'artifacts gc' is deleting " + digest + "; try again");
+                throw new OperationFailedException(
+                        "'artifacts gc' is deleting " + digest + "; try again, after a failed deletion in "
+                                + (DELETION_EXPIRY.minus(object.age()).toMinutes() + 1) + " minutes");
             }
         });
         return objects;
@@ -168,22 +185,50 @@ public final class S3Store implements ArtifactStore {
     @Override
     public boolean deleteArtifact(String digest, Duration minimumIdleTime) {
         String marker = layout.getKey(digest, S3Layout.DELETING + UUID.randomUUID());
-        long startNanos = System.nanoTime();
         return callServer(() -> {
+            List<S3Deletion> deletions;
+            // Signed before the marker is written, so that they expire before it does.
+            try (S3Presigner presigner = S3Endpoint.createPresigner(location)) {
+                deletions = Stream.of("", S3Layout.MANIFEST, S3Layout.RETAINED)
+                        .map(suffix -> new S3Deletion(presigner, layout.bucket(), layout.getKey(digest, suffix)))
+                        .toList();
+            }
             uploader.putObject(marker, new byte[0]);
             Map<String, ListedObject> objects = listSuffixes(digest);
             boolean deletable = isStored(objects) && computeIdleSeconds(objects) >= minimumIdleTime.toSeconds();
-            for (String suffix : deletable ? List.of("", S3Layout.MANIFEST, S3Layout.RETAINED) : List.<String>of()) {
-                if (System.nanoTime() - startNanos > DELETION_TIMEOUT.toNanos()) {
-                    throw new OperationFailedException(
-                            "deleting " + digest + " took over " + DELETION_TIMEOUT.toSeconds() + " s");
-                }
-                deleteObject(layout.getKey(digest, suffix));
+            boolean settled = true;
+            for (S3Deletion deletion : deletable ? deletions : List.<S3Deletion>of()) {
+                settled &= deletion.sendRequest(client);
             }
-            // After a failure the marker stays until it expires, because the failed request may still take effect.
-            deleteObject(marker);
+            // After a failed attempt the marker stays until it expires, because that attempt may still take effect.
+            if (settled) {
+                client.deleteObject(request -> request.bucket(layout.bucket()).key(marker));
+            }
             return deletable;
         });
+    }
+
+    @Override
+    public void registerCluster(String clusterId) {
+        callServer(() -> {
+            uploader.putObject(layout.getClusterPrefix() + clusterId + S3Layout.RETAINED, new byte[0]);
+            return clusterId;
+        });
+    }
+
+    @Override
+    public Map<String, String> listClusters() {
+        String prefix = layout.getClusterPrefix();
+        return callServer(() ->
+                client
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(layout.bucket()).prefix(prefix))
+                        .contents()
+                        .stream()
+                        .map(S3Object::key)
+                        .collect(Collectors.toMap(
+                                key -> key.substring(prefix.length()).replace(S3Layout.RETAINED, ""),
+                                key -> "s3://" + layout.bucket() + "/" + key)));
     }
 
     @Override
@@ -203,10 +248,6 @@ public final class S3Store implements ArtifactStore {
     private InputStream openObject(String key) {
         return callServer(() ->
                 client.getObject(request -> request.bucket(layout.bucket()).key(key)));
-    }
-
-    private void deleteObject(String key) {
-        client.deleteObject(request -> request.bucket(layout.bucket()).key(key));
     }
 
     private <T> T callServer(Supplier<T> operation) {

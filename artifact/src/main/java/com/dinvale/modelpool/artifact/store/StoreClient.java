@@ -12,12 +12,10 @@ import com.dinvale.modelpool.artifact.UploadSource;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -33,7 +31,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,41 +47,28 @@ public final class StoreClient implements ArtifactStore {
     private final Supplier<@Nullable String> credentials;
     private @Nullable HttpClient http;
 
-    /** {@code tlsContexts} is called again after a TLS failure, so that rotated certificates take effect; {@code credentials} for every request. */
+    /** Both suppliers are called for every request. Another TLS context replaces the open connections. */
     public StoreClient(URI url, Supplier<Optional<SSLContext>> tlsContexts, Supplier<@Nullable String> credentials) {
         this.url = url;
         this.tlsContexts = tlsContexts;
         this.credentials = credentials;
     }
 
-    public static Optional<SSLContext> createNodeContext(Security security) {
-        TlsCredentials tls = security.getCredentials();
-        if (tls == null) {
-            return Optional.empty();
-        }
-        Path directory = tls.getDirectory();
-        try {
-            return Optional.of(((JdkSslContext) SslContextBuilder.forClient()
-                            .sslProvider(SslProvider.JDK)
-                            .keyManager(
-                                    directory
-                                            .resolve(TlsCredentials.CERTIFICATE_FILE)
-                                            .toFile(),
-                                    directory.resolve(TlsCredentials.KEY_FILE).toFile())
-                            .trustManager(directory
-                                    .resolve(TlsCredentials.AUTHORITY_FILE)
-                                    .toFile())
-                            .build())
-                    .context());
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new OperationFailedException("cannot load TLS credentials from " + directory + ": " + e, e);
-        }
+    /** Opens the store for a node, which presents its current certificate if it has one. */
+    public static StoreClient openAsNode(URI url, Security security, @Nullable String token) {
+        return new StoreClient(
+                url,
+                () -> Optional.ofNullable(security.getCredentials()).map(TlsCredentials::getJdkClientContext),
+                () -> token);
     }
 
     @Override
     public ApprovedArtifact pushFile(Path file) {
-        UploadSource source = UploadSource.inspectFile(file);
-        ApprovedArtifact artifact = source.manifest().getArtifact();
+        return uploadFile(file, UploadSource.inspectFile(file).manifest().getArtifact());
+    }
+
+    /** Uploads {@code file} without reading it first. The store refuses it unless it has the digest of {@code artifact}. */
+    public ApprovedArtifact uploadFile(Path file, ApprovedArtifact artifact) {
         HttpRequest.Builder request;
         try {
             request = createRequest("/" + artifact.getDigest()).PUT(BodyPublishers.ofFile(file));
@@ -147,13 +131,28 @@ public final class StoreClient implements ArtifactStore {
     }
 
     @Override
+    public void registerCluster(String clusterId) {
+        readBody(sendRequest(createRequest(
+                        StoreRoutes.CLUSTERS_PATH + "?id=" + URLEncoder.encode(clusterId, StandardCharsets.UTF_8),
+                        credentials.get())
+                .POST(BodyPublishers.noBody())));
+    }
+
+    @Override
+    public Map<String, String> listClusters() {
+        return JsonMapper.shared()
+                .readerForMapOf(String.class)
+                .readValue(readBody(sendRequest(createRequest(StoreRoutes.CLUSTERS_PATH, credentials.get()))));
+    }
+
+    @Override
     public ChunkManifest readManifest(String digest) {
         return ChunkManifest.decodeStored(readBody(sendRequest(createRequest("/" + digest + "/manifest"))), digest);
     }
 
     @Override
     public InputStream openContent(String digest) {
-        return sendRequest(createRequest("/" + digest)).body();
+        return new TimedInputStream(sendRequest(createRequest("/" + digest)).body(), REPLY_TIMEOUT);
     }
 
     @Override
@@ -224,7 +223,7 @@ public final class StoreClient implements ArtifactStore {
     }
 
     private byte[] readBody(HttpResponse<InputStream> response) {
-        try (InputStream body = response.body()) {
+        try (InputStream body = new TimedInputStream(response.body(), REPLY_TIMEOUT)) {
             return body.readAllBytes();
         } catch (IOException e) {
             throw new OperationFailedException("incomplete reply from the store at " + url + ": " + e, e);
@@ -232,12 +231,16 @@ public final class StoreClient implements ArtifactStore {
     }
 
     private synchronized HttpClient getHttpClient() {
+        Optional<SSLContext> context = tlsContexts.get();
+        if (http != null && context.isPresent() && !context.get().equals(http.sslContext())) {
+            discardHttpClient(http);
+        }
         if (http == null) {
             HttpClient.Builder builder = HttpClient.newBuilder()
                     .version(HttpClient.Version.HTTP_1_1)
                     .proxy(HttpClient.Builder.NO_PROXY)
                     .connectTimeout(REPLY_TIMEOUT);
-            tlsContexts.get().ifPresent(builder::sslContext);
+            context.ifPresent(builder::sslContext);
             http = builder.build();
         }
         return http;

@@ -1,11 +1,15 @@
 package com.dinvale.modelpool.artifact.store;
 
+import static com.dinvale.modelpool.api.SecretFiles.syncFile;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.ManifestBuilder;
 import com.dinvale.modelpool.artifact.StoredArtifact;
@@ -21,12 +25,17 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The store's files: {@code v1/sha256/HEX} and {@code HEX.manifest}. An artifact exists once both do. The manifest's
- * modification time is that of the last push or approval. Thread-safe.
+ * modification time is that of the last push or approval, and an optional {@code HEX.checksum} holds the manifest's
+ * SHA-256. {@code v1/clusters} has an empty file for each cluster that uses the store. Thread-safe.
  */
 final class StoreDirectory implements Closeable {
     private static final String LAYOUT = "v1";
@@ -34,11 +43,13 @@ final class StoreDirectory implements Closeable {
 
     private final Path artifacts;
     private final Path uploads;
+    private final Path clusters;
     private final FileChannel lockFile;
 
     StoreDirectory(Path directory) throws IOException {
         artifacts = Files.createDirectories(directory.resolve(LAYOUT).resolve("sha256"));
         uploads = Files.createDirectories(artifacts.resolveSibling("uploads"));
+        clusters = Files.createDirectories(artifacts.resolveSibling("clusters"));
         lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
@@ -66,16 +77,47 @@ final class StoreDirectory implements Closeable {
         return artifacts.resolve(Digests.getHex(digest) + MANIFEST_SUFFIX);
     }
 
+    private Path getChecksumFile(String digest) {
+        return artifacts.resolve(Digests.getHex(digest) + ".checksum");
+    }
+
+    void registerCluster(String id) throws IOException {
+        if (!ModelSchema.NAME.matcher(id).matches()) {
+            throw new InvalidInputException("id is '" + id + "'; expected " + ModelSchema.NAME_RULE);
+        }
+        FileChannel.open(clusters.resolve(id), CREATE, WRITE).close();
+        syncFile(clusters);
+    }
+
+    /** Returns the file of each registered cluster, by id. */
+    Map<String, String> listClusters() throws IOException {
+        try (Stream<Path> files = Files.list(clusters)) {
+            return files.collect(Collectors.toMap(
+                    file -> file.getFileName().toString(), file -> "the store's file " + file.toAbsolutePath()));
+        }
+    }
+
     byte[] readManifest(String digest) throws IOException {
         return Files.readAllBytes(getManifestFile(digest));
     }
 
-    /** Resets the artifact's idle time, and returns its manifest. {@link #syncIdleTime} makes that durable. */
-    synchronized byte[] retainArtifact(String digest) throws IOException {
-        Files.size(getContentFile(digest));
-        byte[] manifest = readManifest(digest);
+    /** Resets the artifact's idle time, and describes it. {@link #syncIdleTime} makes that durable. */
+    synchronized ApprovedArtifact retainArtifact(String digest) throws IOException {
+        long sizeBytes = Files.size(getContentFile(digest));
+        ApprovedArtifact artifact =
+                ChunkManifest.decodeStored(readManifest(digest), digest).getArtifact();
+        if (sizeBytes != artifact.getSizeBytes()) {
+            throw new OperationFailedException("it has " + sizeBytes + " bytes; expected " + artifact.getSizeBytes());
+        }
+        // An approval keeps the manifest's hash, so no later push could repair the approval of a damaged manifest.
+        if (Files.exists(getChecksumFile(digest))
+                && !Arrays.equals(
+                        Files.readAllBytes(getChecksumFile(digest)),
+                        artifact.getManifestHash().toByteArray())) {
+            throw new OperationFailedException("its chunk manifest does not match its checksum");
+        }
         Files.setLastModifiedTime(getManifestFile(digest), FileTime.from(Instant.now()));
-        return manifest;
+        return artifact;
     }
 
     void syncIdleTime(String digest) throws IOException {
@@ -87,6 +129,7 @@ final class StoreDirectory implements Closeable {
             return false;
         }
         Files.deleteIfExists(getContentFile(digest));
+        Files.deleteIfExists(getChecksumFile(digest));
         Files.delete(getManifestFile(digest));
         return true;
     }
@@ -121,12 +164,6 @@ final class StoreDirectory implements Closeable {
         return new Upload(digest, new ManifestBuilder(sizeBytes));
     }
 
-    private static void syncFile(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            channel.force(true);
-        }
-    }
-
     @Override
     public void close() throws IOException {
         lockFile.close();
@@ -138,6 +175,7 @@ final class StoreDirectory implements Closeable {
         private final ManifestBuilder builder;
         private final Path contentFile = Files.createTempFile(uploads, "", "");
         private final Path manifestFile = Path.of(contentFile + MANIFEST_SUFFIX);
+        private final Path checksumFile = Path.of(contentFile + ".checksum");
         private final FileChannel content = FileChannel.open(contentFile, WRITE);
 
         private Upload(String digest, ManifestBuilder builder) throws IOException {
@@ -162,9 +200,12 @@ final class StoreDirectory implements Closeable {
             byte[] encoded = manifest.copyEncoded();
             content.force(true);
             syncFile(Files.write(manifestFile, encoded));
+            syncFile(Files.write(
+                    checksumFile, manifest.getArtifact().getManifestHash().toByteArray()));
             synchronized (StoreDirectory.this) {
-                // The manifest goes first and is deleted last, so a crash leaves at most that small file behind.
+                // The manifest goes first and is deleted last, so a crash leaves at most small files behind.
                 Files.move(manifestFile, getManifestFile(digest), ATOMIC_MOVE);
+                Files.move(checksumFile, getChecksumFile(digest), ATOMIC_MOVE);
                 Files.move(contentFile, getContentFile(digest), ATOMIC_MOVE);
             }
             syncFile(artifacts);
@@ -176,6 +217,7 @@ final class StoreDirectory implements Closeable {
             content.close();
             Files.deleteIfExists(contentFile);
             Files.deleteIfExists(manifestFile);
+            Files.deleteIfExists(checksumFile);
         }
     }
 }

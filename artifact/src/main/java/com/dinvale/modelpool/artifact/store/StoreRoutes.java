@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.RetainedArtifacts;
-import com.dinvale.modelpool.artifact.ChunkManifest;
 import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.core.transfer.BandwidthCap;
 import com.dinvale.modelpool.transport.Security;
@@ -39,6 +38,7 @@ public final class StoreRoutes {
     private static final int MAX_SLICE_BYTES = 1 << 20;
     public static final String ARTIFACTS_PATH = "/v1/artifacts";
     static final String GRANTS_PATH = "/v1/grants";
+    static final String CLUSTERS_PATH = "/v1/clusters";
     /** As many as fit the request line. */
     static final int MAX_RETAIN_DIGESTS = 400;
 
@@ -105,8 +105,7 @@ public final class StoreRoutes {
         boolean node =
                 security.getCredentials() == null || (call.peerRole() != null && call.peerRole() != NodeRole.MONITOR);
         boolean issuance = call.uri().path().equals(GRANTS_PATH);
-        if (!issuance
-                && (!call.uri().path().startsWith(ARTIFACTS_PATH) || (node && required == StoreGrant.Access.READ))) {
+        if (!issuance && (!call.uri().path().startsWith("/v1/") || (node && required == StoreGrant.Access.READ))) {
             return null;
         }
         String[] header = call.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
@@ -170,6 +169,13 @@ public final class StoreRoutes {
         if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(GRANTS_PATH)) {
             return issueGrant(call);
         }
+        if (call.method().equals(HttpMethod.GET) && call.uri().path().equals(CLUSTERS_PATH)) {
+            return HttpReply.createJson(200, JsonMapper.shared().writeValueAsString(directory.listClusters()));
+        }
+        if (call.method().equals(HttpMethod.POST) && call.uri().path().equals(CLUSTERS_PATH)) {
+            directory.registerCluster(getParameter(call, "id"));
+            return HttpReply.createJson(200, "{}");
+        }
         if (segments.isEmpty()) {
             return endpoints.handleCall(call).join();
         }
@@ -191,8 +197,7 @@ public final class StoreRoutes {
         for (String text : digests) {
             String digest = Digests.parseDigest(text);
             try {
-                reply.addArtifacts(ChunkManifest.decodeStored(directory.retainArtifact(digest), digest)
-                        .getArtifact());
+                reply.addArtifacts(directory.retainArtifact(digest));
             } catch (NoSuchFileException e) {
                 // An absent artifact is left out of the reply.
             } catch (OperationFailedException e) {

@@ -1,7 +1,11 @@
 package com.dinvale.modelpool.artifact.transfer;
 
 import com.dinvale.modelpool.api.*;
+import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.TrackerRequest;
 import com.dinvale.modelpool.artifact.ArtifactLease;
 import com.dinvale.modelpool.artifact.TransferSettings;
 import com.dinvale.modelpool.artifact.VerifiedImage;
@@ -11,6 +15,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
 import java.util.concurrent.*;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +28,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     private final NodeLoop loop = new NodeLoop("artifact");
     private final Executor workerLoop;
     private final TransferEngine engine;
+    private final StoreUploader uploader;
 
     private volatile boolean closed;
 
@@ -35,6 +43,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
             Consumer<TrackerRequest> tracker,
             Runnable threadInitializer) {
         this.workerLoop = workerLoop;
+        uploader = new StoreUploader(settings.store().url(), node, threadInitializer);
 
         try {
             engine = new TransferEngine(
@@ -85,7 +94,8 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
     }
 
     public void onTrackerReply(TrackerReply reply) {
-        submitTask(() -> engine.onTrackerReply(reply));
+        submitTask(
+                reply.hasUpload() ? () -> uploader.startUpload(reply.getUpload()) : () -> engine.onTrackerReply(reply));
     }
 
     private void submitTask(Runnable task) {

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.nio.file.Files;
@@ -27,9 +28,23 @@ abstract class CreateSecretCommand extends AdminCommand {
                     "--secret-file " + secretFile + " must be a new file in a writable directory");
         }
         JsonNode result = client.sendRequest("POST", path, encodeJson(body)).requireSuccess();
+        try {
+            writeSecret(result, secretKey);
+        } catch (OperationFailedException e) {
+            String name = result.path("name").asString();
+            System.err.println("modelpool: revoking " + secretKey + " " + name + ", because its secret is lost");
+            client.sendRequest("DELETE", path + "/" + encodeUriPart(name), null).requireSuccess();
+            throw e;
+        }
+    }
+
+    private void writeSecret(JsonNode result, String secretKey) {
         String secret = result.path(secretKey).asString();
         if (secretFile == null) {
             printResult(result, secret);
+            if (System.out.checkError()) {
+                throw new OperationFailedException("cannot write the secret to standard output");
+            }
         } else {
             SecretFiles.writeSecret(secretFile, secret + "\n");
             printResult(

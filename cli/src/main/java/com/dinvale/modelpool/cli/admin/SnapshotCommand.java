@@ -1,11 +1,9 @@
 package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.api.InvalidInputException;
-import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -33,13 +31,6 @@ public final class SnapshotCommand {
         protected void runCommand(AdminClient client) {
             JsonNode backup = client.getJson("/v1/snapshot");
             SecretFiles.writeSecret(file, backup.toPrettyString() + "\n");
-            for (Path path : new Path[] {file, file.toAbsolutePath().resolveSibling(".")}) {
-                try (FileChannel channel = FileChannel.open(path)) {
-                    channel.force(true);
-                } catch (IOException e) {
-                    throw new OperationFailedException("cannot sync " + path + ": " + e, e);
-                }
-            }
             long revision = backup.path("revision").asLong();
             printResult(
                     Map.of("revision", revision, "file", file.toString()),

@@ -199,6 +199,14 @@ public final class ArtifactsCommand {
             List<StoredArtifact> artifacts = store.listArtifacts();
             long startNanos = System.nanoTime();
             Map<String, List<String>> approvals = readApprovals(client);
+            store.findDeletionConflict(client.getJson("/v1/store")
+                            .path("registration_id")
+                            .stringValueOpt()
+                            .orElseThrow(() -> new OperationFailedException(
+                                    "the leader runs an older release; upgrade every controller first")))
+                    .ifPresent(conflict -> {
+                        throw new OperationFailedException(conflict);
+                    });
             long totalBytes = 0;
             int count = 0;
             for (StoredArtifact artifact : artifacts) {

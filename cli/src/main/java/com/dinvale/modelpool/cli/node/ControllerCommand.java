@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.artifact.ArtifactStore;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
-import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.cli.artifact.StoreOptions;
 import com.dinvale.modelpool.controller.ControllerNode;
 import com.dinvale.modelpool.controller.ControllerSettings;
@@ -70,7 +69,7 @@ public final class ControllerCommand extends NodeCommand {
                 adminTokenFile,
                 store.describeLocation(),
                 artifacts::findArtifacts,
-                artifacts instanceof StoreClient bundledStore ? bundledStore : null));
+                artifacts));
     }
 
     private Map<String, Address> parsePeers(NodeSettings settings) {

@@ -6,9 +6,11 @@ import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.S
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -21,7 +23,7 @@ import com.dinvale.modelpool.transport.NodeLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -38,6 +40,7 @@ public final class PoolRoutes {
     private final StateWriter writer;
     private final ArtifactLookup store;
     private final Supplier<List<WorkerSpec>> liveWorkers;
+    private final Supplier<Collection<MemberStatus>> memberPoller;
     private final NodeLoop loop;
     private final Executor executor;
     private final UnconfirmedChanges unconfirmed;
@@ -56,11 +59,13 @@ public final class PoolRoutes {
             StateWriter writer,
             ArtifactLookup store,
             Supplier<List<WorkerSpec>> liveWorkers,
+            Supplier<Collection<MemberStatus>> memberPoller,
             NodeLoop loop,
             Executor executor) {
         this.writer = writer;
         this.store = store;
         this.liveWorkers = liveWorkers;
+        this.memberPoller = memberPoller;
         this.loop = loop;
         this.executor = executor;
         unconfirmed = new UnconfirmedChanges(writer);
@@ -178,20 +183,23 @@ public final class PoolRoutes {
                                     request.hasFlag("reapprove"));
                             change.checkPreconditions(
                                     state.policy(), state.message().getRevocationsList());
+                            SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
                             return change;
                         },
                         executor)
                 .thenComposeAsync(change -> lookUpAndCommit(request, change, Set.of()), loop);
     }
 
-    /** Looks up the digests of {@code change} that the pool does not approve, and {@code requiredDigests}. */
+    /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */
     private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
             AdminRequest request, PoolChange change, Set<String> requiredDigests) {
-        Set<String> approved = new HashSet<>(
-                PoolChange.indexArtifacts(writer.getState().policy().getPolicy())
-                        .keySet());
-        approved.removeAll(requiredDigests);
-        List<String> digests = change.selectNewDigests(approved);
+        PolicySnapshot current = writer.getState().policy();
+        List<String> digests = change.models().stream()
+                .flatMap(model -> ModelSchema.listDigests(model).stream()
+                        .filter(digest -> requiredDigests.contains(digest)
+                                || current.findApproval(model.getName(), digest) == null))
+                .distinct()
+                .toList();
         long startNanos = loop.getNanos();
         return store.findArtifacts(digests)
                 .thenComposeAsync(

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,21 @@ public final class StoreAccessRoutes {
             StateWriter writer,
             NodeLoop loop,
             Executor executor) {
-        this.location = location;
+        this.location = new TreeMap<>(location);
+        this.location.put("registration_id", getRegistrationId(writer.getState()));
         this.store = store;
         this.tokenFile = tokenFile;
         this.writer = writer;
         this.loop = loop;
         this.executor = executor;
         termStartNanos = loop.getNanos();
+    }
+
+    /** Returns the id under which the cluster registers in its store. A copy that is restored from a backup has another. */
+    public static String getRegistrationId(ReplicatedState state) {
+        return state.message().getLogId().isEmpty()
+                ? state.policy().getPolicy().getClusterId()
+                : state.message().getLogId();
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -96,6 +105,11 @@ public final class StoreAccessRoutes {
                                                 throw new ChangeRefusedException(
                                                         digest + " is approved; revoke it first");
                                             }
+                                            requireStore()
+                                                    .findDeletionConflict(getRegistrationId(state))
+                                                    .ifPresent(conflict -> {
+                                                        throw new ChangeRefusedException(conflict);
+                                                    });
                                             return Map.of(
                                                     "deleted",
                                                     requireStore().deleteArtifact(digest, minimumIdleTime, grant));

@@ -62,6 +62,11 @@ public final class PlacementService implements LeaderService {
         return planner.getLiveWorkers();
     }
 
+    /** Returns the ids of the live workers that have the whole artifact on disk. */
+    public List<String> listHolders(String digest) {
+        return planner.createInspector().listHolders(digest);
+    }
+
     @Override
     public void registerRoutes(AdminRoutes routes) {
         new PlacementRoutes(context, writer, core).registerRoutes(routes);

@@ -90,6 +90,14 @@ public final class ClusterInspector {
         return model == null ? null : describeModel(model, true);
     }
 
+    /** Returns the ids of the live workers that have the whole artifact on disk. */
+    public List<String> listHolders(String digest) {
+        return state.getArtifacts().getHolders(digest).stream()
+                .filter(WorkerState::isResponsive)
+                .map(WorkerState::getId)
+                .toList();
+    }
+
     public PrefetchView describePrefetches() {
         return new PrefetchView(
                 prefetchPlan.pendingCopies(),

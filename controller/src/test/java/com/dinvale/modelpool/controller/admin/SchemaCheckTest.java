@@ -1,0 +1,43 @@
+package com.dinvale.modelpool.controller.admin;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
+import com.dinvale.modelpool.api.proto.MemberStatus;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaCheckTest {
+    private static final ModelPolicy PLAIN =
+            ModelPolicy.newBuilder().setName("model").build();
+    private static final ModelPolicy LIMITED =
+            PLAIN.toBuilder().setMaxRequestBytes(1).build();
+
+    @Test
+    void newSettingWaitsForEveryController() {
+        assertThatThrownBy(() -> checkChange(PLAIN, LIMITED, 0))
+                .hasMessageContainingAll("models[model].max_request_size", "controller-2");
+        assertThatCode(() -> checkChange(PLAIN, LIMITED, ModelSchema.VERSION)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void existingSettingBlocksNoChange() {
+        assertThatCode(() ->
+                        checkChange(LIMITED, LIMITED.toBuilder().setQuotaRate(5).build(), 0))
+                .doesNotThrowAnyException();
+    }
+
+    private static void checkChange(ModelPolicy before, ModelPolicy after, int memberVersion) {
+        SchemaCheck.checkMembers(
+                new PolicySnapshot(Policy.newBuilder().addModels(before).build()),
+                List.of(after),
+                () -> List.of(MemberStatus.newBuilder()
+                        .setId("controller-2")
+                        .setPoolSchemaVersion(memberVersion)
+                        .build()));
+    }
+}
