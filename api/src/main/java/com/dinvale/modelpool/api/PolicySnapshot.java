@@ -99,6 +99,9 @@ public final class PolicySnapshot {
         PolicyExcerpt.Builder excerpt = PolicyExcerpt.newBuilder().setGatewayCount(gatewayCount);
         Policy.Builder part =
                 Policy.newBuilder().setClusterId(policy.getClusterId()).setRevision(getRevision());
+        if (policy.getLineageCount() > 0) {
+            part.addLineage(policy.getLineageList().getLast());
+        }
         for (String name : modelNames) {
             ModelPolicy model = modelsByName.get(name);
             if (model != null) {

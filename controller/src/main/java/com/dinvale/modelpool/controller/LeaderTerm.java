@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import java.security.SecureRandom;
+import com.dinvale.modelpool.api.PolicyLineage;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
 import com.dinvale.modelpool.api.OperationFailedException;
@@ -36,7 +38,8 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final String leaderId;
     private final RaftMember member;
     private final long raftTerm;
-    private final NodeLoop loop;
+    private final long segmentId = new SecureRandom().nextLong();
+private final NodeLoop loop;
     private final ControllerMetrics metrics;
     private final RouteTable routes = new RouteTable();
     private final List<LeaderService> services = new ArrayList<>();
@@ -174,6 +177,9 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         StateCommand.Builder command = decision.apply(state);
         if (command == null) {
             return CompletableFuture.completedFuture(state);
+        }
+        if (command.hasPolicyUpdate()) {
+            PolicyLineage.extendLineage(command.getPolicyUpdateBuilder().getPolicyBuilder(), segmentId, false);
         }
         long startNanos = loop.getNanos();
         return trackOperation(member.commitCommand(command.setTerm(raftTerm))).handle((_, failure) -> {

@@ -1,5 +1,9 @@
 package com.dinvale.modelpool.controller;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.NodeRole;
@@ -82,6 +86,12 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         }
         hello = message.getHello();
         NodeRole certifiedRole = link == null ? null : TlsCredentials.findPeerRole(link.getChannel());
+        Optional<String> invalidAddress = Stream.of(
+                        hello.getGateway().getLinkAddress(),
+                        hello.getWorker().getLinkAddress(),
+                        hello.getWorker().getArtifactAddress())
+                .filter(address -> !address.isEmpty() && !Address.isValid(address))
+                .findFirst();
         if (hello.getNodeId().isEmpty() || hello.getRoleCase() == NodeHello.RoleCase.ROLE_NOT_SET) {
             redirectNode("", "the first message must be a hello with an id and a role");
         } else if (certifiedRole != null && certifiedRole != getRole()) {
@@ -89,6 +99,8 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
                     "",
                     "the node is a " + getRole().getLabel() + ", but its certificate is for a "
                             + certifiedRole.getLabel());
+        } else if (invalidAddress.isPresent()) {
+            redirectNode("", "the node's address '" + invalidAddress.get() + "' is not HOST:PORT; check --advertise-host");
         } else {
             helloHandler.accept(this);
         }
@@ -153,6 +165,13 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         if (unpausedNanos - lastUnpausedNanos > SESSIONS.silenceTimeout().toNanos()) {
             close();
         }
+    }
+
+    /** Returns the newest policy that the node had at its hello, in memory or on disk. */
+    PolicyVersion getHelloVersion() {
+        return hello.hasPolicyVersion()
+                ? hello.getPolicyVersion()
+                : PolicyVersion.newBuilder().setClusterId(hello.getClusterId()).setRevision(policyRevision).build();
     }
 
     NodeRole getRole() {

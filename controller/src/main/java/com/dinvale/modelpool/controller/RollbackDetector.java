@@ -1,5 +1,11 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.lease.GatewayMembers;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.PolicyLineage;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.proto.GatewayMember;
@@ -13,9 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when a majority of the controllers has returned with old disks: a registered gateway then holds a revision that
- * the leader's log lacks. That leader must stop, or it would give the lost revisions to other policies, and so bring back
- * revoked digests. Lives for one term, and is confined to the event loop.
+ * Notices when a majority of the controllers has returned with old disks: a node then holds a policy that the leader's
+ * history lacks. That leader must stop, or it would bring back revoked digests. Lives for one term, and is confined to the
+ * event loop.
+ *
+ * <p>A registered gateway proves a rollback. Any other node may come from a copy of the cluster, so it stops the leader
+ * only while it keeps dialing, and no majority of the gateways has confirmed the history.
  */
 final class RollbackDetector {
 
@@ -24,8 +33,11 @@ final class RollbackDetector {
     private final LeaderContext context;
     private final Runnable rollbackHandler;
     private final Set<String> confirmedIds = new HashSet<>();
+    private final Set<String> reportedIds = new HashSet<>();
     private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
     private String cause = "";
+    private String suspectedCause = "";
+    private Scheduler.Timer suspicionTimer = () -> {};
 
     RollbackDetector(LeaderContext context, Runnable rollbackHandler) {
         this.context = context;
@@ -41,35 +53,65 @@ final class RollbackDetector {
         return firstCheck;
     }
 
-    /** Returns why this leader does nothing; empty unless a rollback is proven. */
+    /** Returns why this leader does nothing; empty unless a node shows a rollback. */
     String getCause() {
-        return cause;
+        return cause.isEmpty() && !suspectedCause.isEmpty() && firstCheck.isDone() && !isConfirmedByMajority()
+                ? suspectedCause
+                : cause;
     }
 
-    void recordHello(NodeHello hello, long revision) {
-        List<GatewayMember> gateways = context.getPolicy().getPolicy().getGatewaysList();
-        if (!cause.isEmpty()
-                || !hello.hasGateway()
-                || gateways.stream().noneMatch(member -> member.getId().equals(hello.getNodeId()))) {
+    private boolean isConfirmedByMajority() {
+        List<GatewayMember> voters = GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
+        return 2 * voters.stream().filter(voter -> confirmedIds.contains(voter.getId())).count() > voters.size();
+    }
+
+    /** {@code version} is the newest policy that the node knows of this cluster. */
+    void recordHello(NodeHello hello, PolicyVersion version) {
+        if (!cause.isEmpty()) {
             return;
         }
-        if (revision <= context.getPolicy().getRevision()) {
-            confirmedIds.add(hello.getNodeId());
-            if (2 * confirmedIds.size() > gateways.size()) {
+        if (PolicyLineage.includesVersion(context.getPolicy().getPolicy(), version)) {
+            if (hello.hasGateway() && confirmedIds.add(hello.getNodeId()) && isConfirmedByMajority()) {
                 firstCheck.complete(null);
             }
             return;
         }
-        // The read fails if the revision comes from a newer leader.
+        // The read fails if the version comes from a newer leader.
         context.readLinearizable().thenAccept(policy -> {
-            if (cause.isEmpty() && revision > policy.getRevision()) {
-                cause = "the controllers have lost changes: " + hello.getNodeId() + " has revision " + revision
-                        + ", and their log only " + policy.getRevision()
-                        + "; to continue with the gateways' policy, run: modelpool snapshot restore --force";
-                LOG.error("{}", cause);
-                rollbackHandler.run();
-                firstCheck.complete(null);
+            if (cause.isEmpty() && !PolicyLineage.includesVersion(policy.getPolicy(), version)) {
+                recordRollback(hello, version, policy.getPolicy());
             }
         });
+    }
+
+    private void recordRollback(NodeHello hello, PolicyVersion version, Policy policy) {
+        String description = describeRollback(hello.getNodeId(), version.getRevision(), policy.getRevision());
+        if (hello.hasGateway()
+                && policy.getGatewaysList().stream()
+                        .anyMatch(member -> member.getId().equals(hello.getNodeId())
+                                && member.getLinkAddress().equals(hello.getGateway().getLinkAddress()))) {
+            cause = description;
+        } else {
+            suspectedCause = description;
+            suspicionTimer.cancel();
+            suspicionTimer = context.getScheduler()
+                    .schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> suspectedCause = "");
+        }
+        if (!getCause().isEmpty()) {
+            if (reportedIds.add(hello.getNodeId())) {
+                LOG.error("{}", description);
+            }
+            rollbackHandler.run();
+            firstCheck.complete(null);
+        }
+    }
+
+    private static String describeRollback(String nodeId, long nodeRevision, long logRevision) {
+        return "the controllers have lost changes: " + nodeId + " has revision " + nodeRevision
+                + (nodeRevision > logRevision ? ", and their log only " + logRevision : ", and their log another policy under that number")
+                + (nodeRevision >> ReplicatedState.EPOCH_SHIFT > logRevision >> ReplicatedState.EPOCH_SHIFT
+                        ? "; start the controllers of that later epoch. If they are gone for good, then"
+                        : ";")
+                + " to continue with the gateways' policy, run: modelpool snapshot restore --force";
     }
 }

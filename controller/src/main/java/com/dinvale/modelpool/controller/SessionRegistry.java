@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller;
 
+import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.NodeRole;
@@ -87,16 +89,22 @@ final class SessionRegistry {
                     + policy.getPolicy().getClusterId()
                     + "; restore the controllers from a backup, or restart the node to join them";
         }
-        rollbackDetector.recordHello(hello, connection.getPolicyRevision());
+        PolicyVersion version = connection.getHelloVersion();
+        if (!version.getClusterId().isEmpty() && !version.getClusterId().equals(policy.getPolicy().getClusterId())) {
+            // A restarted gateway replaces the policy of another cluster on its disk.
+            version = PolicyVersion.getDefaultInstance();
+        }
+        rollbackDetector.recordHello(hello, version);
         if (!rollbackDetector.getCause().isEmpty()) {
             return rollbackDetector.getCause();
         }
         // A newer leader has been elected, or the log has lost entries, or a restore has chosen too low an epoch.
-        if (connection.getPolicyRevision() > policy.getRevision()) {
-            return "the node has revision " + connection.getPolicyRevision() + ", and " + context.getLeaderId()
-                    + " only " + policy.getRevision()
-                    + "; if this persists, run: modelpool snapshot restore --force --epoch "
-                    + ((connection.getPolicyRevision() >> ReplicatedState.EPOCH_SHIFT) + 1);
+        if (!PolicyLineage.includesVersion(policy.getPolicy(), version)) {
+            return "the node has revision " + version.getRevision() + ", which the history of " + context.getLeaderId()
+                    + " up to revision " + policy.getRevision()
+                    + " lacks. If the node comes from a copy of this cluster, restart it, a gateway with an empty --data-dir;"
+                    + " otherwise, if this persists, run: modelpool snapshot restore --force --epoch "
+                    + ((version.getRevision() >> ReplicatedState.EPOCH_SHIFT) + 1);
         }
         NodeConnection previous = sessions.get(hello.getNodeId());
         if (previous != null
@@ -109,7 +117,10 @@ final class SessionRegistry {
     }
 
     void deliverMessage(NodeConnection session, NodeMessage message) {
-        if (isCurrent(session)) {
+        if (message.hasLease() && !PolicyLineage.includesVersion(getPolicy().getPolicy(), message.getLease().getPolicyVersion())) {
+            // A peer has relayed a policy that this leader lacks. It confirms nothing, and the next hello shows it.
+            session.close();
+        } else if (isCurrent(session)) {
             notifyServices(service -> service.onMessage(session, message));
         }
     }

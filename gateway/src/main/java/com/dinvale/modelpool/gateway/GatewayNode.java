@@ -128,9 +128,12 @@ public final class GatewayNode implements RunningNode {
             LOG.warn("requests that were open after the drain timeout of {} got a fallback", settings.drainTimeout());
         }
         frontend.close();
+        CompletableFuture<Void> removal = new CompletableFuture<>();
+        loop.execute(() -> coordination.leavePool(() -> removal.complete(null)));
         if (spans != null) {
             spans.close();
         }
+        removal.join();
         loop.execute(coordination::close);
         loop.close();
         ioLoops.close();

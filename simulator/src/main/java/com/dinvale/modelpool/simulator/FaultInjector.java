@@ -3,10 +3,13 @@ package com.dinvale.modelpool.simulator;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.*;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Injects random faults, each of which ends after a random time, or when {@link #endFaults} is called. */
 final class FaultInjector {
@@ -16,9 +19,15 @@ final class FaultInjector {
     /** Direction 0 blocks what the first side sends, and 1 what it receives. */
     private static final int BOTH_DIRECTIONS = 2;
 
+    private static final long COMMIT_NANOS = 6 * World.MILLISECOND;
+    private static final long REMOVABLE_NANOS = 4500 * World.MILLISECOND;
+
     private final World world;
+    private final Map<GatewayNode, Policy> backupsByGateway = new HashMap<>();
     private final Set<Runnable> repairs = new LinkedHashSet<>();
-    private final Set<Node> declaredStopped = new HashSet<>();
+    /** Until then a forced removal is being committed, so no gateway starts. */
+    private long declarationEndNanos;
+
     long faultCount;
 
     FaultInjector(World world) {
@@ -69,7 +78,7 @@ final class FaultInjector {
      */
     void injectStaleRestart(Operator operator) {
         faultCount++;
-        List<GatewayNode> stale = world.gateways.subList(0, world.gateways.size() / 2);
+        List<GatewayNode> stale = List.copyOf(world.gateways.subList(0, world.gateways.size() / 2));
         GatewayNode restarted = world.gateways.getLast();
         List<Node> rest = world.nodes.stream()
                 .filter(node -> !stale.contains(node) && !node.equals(restarted))
@@ -87,6 +96,54 @@ final class FaultInjector {
             startNode(restarted);
             scheduleRepair(4 * World.SECOND, () -> changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, -1));
         });
+    }
+
+    /**
+     * The worst case for a forced removal: gateways restart after they were declared stopped, reach peers that lack the
+     * declaration, and are partitioned when those peers reach the leader.
+     */
+    void injectRestartDuringRemoval(Operator operator) {
+        faultCount++;
+        int survivorCount = world.random.nextInt(world.gateways.size());
+        List<GatewayNode> gateways = List.copyOf(world.gateways);
+        List<GatewayNode> stopped = gateways.subList(survivorCount, gateways.size());
+        world.traceEvent(() -> "blocked the gateways from the controllers");
+        changeBlocks(world.controllers, gateways, BOTH_DIRECTIONS, 1);
+        stopped.forEach(Node::killProcess);
+        scheduleRepair(REMOVABLE_NANOS, () -> stopped.forEach(this::forceRemoval));
+        long restartNanos = REMOVABLE_NANOS + 100 * World.MILLISECOND;
+        scheduleRepair(restartNanos, () -> stopped.forEach(this::startNode));
+        scheduleRepair(restartNanos + world.random.nextLong(4 * World.SECOND), () -> {
+            changeBlocks(world.controllers, gateways, BOTH_DIRECTIONS, -1);
+            partitionNodes(stopped, world.nodes);
+            operator.revokeKey();
+        });
+    }
+
+    /** Stops a gateway for good with SIGTERM, or kills it, and starts one with a new id. */
+    void replaceGateway() {
+        faultCount++;
+        GatewayNode replaced = world.selectRandom(world.gateways);
+        world.traceEvent(() -> replaced.id + " is replaced");
+        replaced.terminateProcess();
+        scheduleRepair(replaced::killProcess);
+        world.gateways.remove(replaced);
+        GatewayNode successor = world.addGateway();
+        scheduleRepair(() -> startNode(successor));
+    }
+
+    /** Forces the removal of the replaced gateways that the leader lists. Returns true once there are none. */
+    boolean removeReplacedGateways() {
+        Leader leader = world.log.getLeader();
+        if (leader == null || leader.isClosed()) {
+            return false;
+        }
+        List<String> ids = leader.listGateways().stream()
+                .map(state -> state.member().getId())
+                .filter(id -> !world.gateways.contains(world.gatewaysById.get(id)))
+                .toList();
+        ids.forEach(leader::forceRemoval);
+        return ids.isEmpty();
     }
 
     /** Asks the leader to empty {@code worker}, as SIGTERM does, and then restarts it. */
@@ -112,20 +169,38 @@ final class FaultInjector {
         if (node instanceof WorkerNode worker && world.drawChance(0.5)) {
             worker.wipeDisk();
         }
+        if (node instanceof GatewayNode gateway) {
+            Policy backup = backupsByGateway.put(gateway, gateway.getStoredPolicy());
+            if (world.drawChance(0.3)) {
+                gateway.replaceDisk(backup == null ? Policy.getDefaultInstance() : backup);
+            }
+        }
         scheduleRepair(() -> startNode(node));
     }
 
-    /** An operator keeps a gateway whose removal was forced stopped until that is fenced. */
-    private void startNode(Node node) {
-        Policy policy = world.log.getState().policy().getPolicy();
-        boolean removed = policy.getGatewaysList().stream()
-                        .noneMatch(member -> member.getId().equals(node.id))
-                && world.log.getState().message().getFencedRevision() > policy.getPreviousGatewaysRevision();
-        if (declaredStopped.contains(node) && !removed) {
-            scheduleRepair(100 * World.MILLISECOND, () -> startNode(node));
-        } else {
-            declaredStopped.remove(node);
+    /** Starts {@code node}, unless it is a gateway that was replaced. */
+    void startNode(Node node) {
+        if (node instanceof GatewayNode && world.getNanos() < declarationEndNanos) {
+            world.time.schedule(COMMIT_NANOS, () -> startNode(node));
+        } else if (!(node instanceof GatewayNode gateway) || world.gateways.contains(gateway)) {
             node.startProcess();
+        }
+    }
+
+    /** The operator checks that {@code gateway}, and those that were declared stopped before, do not run at that moment. */
+    private void forceRemoval(GatewayNode gateway) {
+        Leader leader = world.log.getLeader();
+        if (leader != null && leader.process.node.isRunning()) {
+            leader.forceRemoval(gateway.id, () -> {
+                declarationEndNanos = world.getNanos() + COMMIT_NANOS;
+                Policy policy = leader.getPolicy();
+                return Stream.concat(policy.getGatewaysList().stream(), policy.getPreviousGatewaysList().stream())
+                        .filter(member ->
+                                member.getDeclaredStopped() || member.getId().equals(gateway.id))
+                        .allMatch(member -> Objects.requireNonNull(world.gatewaysById.get(member.getId()))
+                                        .getProcess()
+                                == null);
+            });
         }
     }
 
@@ -152,18 +227,14 @@ final class FaultInjector {
     /** Drains a gateway and kills it. If it stays down, an operator forces its removal. */
     private void retireGateway(GatewayNode gateway) {
         world.traceEvent(() -> gateway.id + " drains");
-        gateway.startDrain();
+        if (world.drawChance(0.5)) {
+            gateway.startDrain();
+        } else {
+            gateway.terminateProcess();
+        }
         scheduleRepair(() -> {
             killNode(gateway);
-            world.time.schedule(4500 * World.MILLISECOND, () -> {
-                Leader leader = world.log.getLeader();
-                if (leader != null
-                        && leader.process.node.isRunning()
-                        && gateway.getProcess() == null
-                        && leader.forceRemoval(gateway.id)) {
-                    declaredStopped.add(gateway);
-                }
-            });
+            world.time.schedule(REMOVABLE_NANOS, () -> forceRemoval(gateway));
         });
     }
 
@@ -208,7 +279,6 @@ final class FaultInjector {
     }
 
     void endFaults() {
-        declaredStopped.clear();
         while (!repairs.isEmpty()) {
             runRepair(repairs.iterator().next());
         }

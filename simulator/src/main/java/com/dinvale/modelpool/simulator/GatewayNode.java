@@ -6,11 +6,13 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import com.dinvale.modelpool.api.proto.QuotaPressure;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.gateway.GatewayCore;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
@@ -22,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway: the production {@link GatewayCore} over modelled links. */
 final class GatewayNode extends Node {
+    private static final long DISK_WRITE_NANOS = 2 * World.MILLISECOND;
+
     final World world;
     private @Nullable Incarnation incarnation;
+    private StoredPolicy disk = StoredPolicy.createEmpty(1);
 
     GatewayNode(World world, String id) {
         super(world, id);
@@ -95,6 +100,25 @@ final class GatewayNode extends Node {
         }
     }
 
+    /** Drains the gateway, and ends its process once it has left the pool, as SIGTERM does. */
+    void terminateProcess() {
+        startDrain();
+        Incarnation current = incarnation;
+        if (current != null) {
+            current.process.deliverMessage(
+                    () -> current.coordinator.leavePool(() -> current.process.schedule(0, this::killProcess)));
+        }
+    }
+
+    /** The gateway must be stopped. A copy of a directory has another storage id, and is not resumable. */
+    void replaceDisk(Policy policy) {
+        disk = new StoredPolicy(disk.storageId() + 1, policy, false);
+    }
+
+    Policy getStoredPolicy() {
+        return disk.policy();
+    }
+
     @Override
     void onStarted(NodeProcess started) {
         incarnation = new Incarnation(started);
@@ -134,6 +158,7 @@ final class GatewayNode extends Node {
                     RoutingOptions.createDefault(id),
                     id,
                     world.random.nextLong(1, Long.MAX_VALUE),
+                    disk,
                     process,
                     world.random,
                     this);
@@ -174,8 +199,7 @@ final class GatewayNode extends Node {
 
         @Override
         public void sendToPeer(String gatewayId, PeerMessage message) {
-            GatewayNode peer =
-                    world.gateways.get(Integer.parseInt(gatewayId, gatewayId.indexOf('-') + 1, gatewayId.length(), 10));
+            GatewayNode peer = Objects.requireNonNull(world.gatewaysById.get(gatewayId));
             PeerMessage sent = switch (world.bug) {
                 case EARLY_CONFIRMATION -> message.toBuilder().setCaughtUp(true).build();
                 case UNEXPIRED_LOAN ->
@@ -207,6 +231,14 @@ final class GatewayNode extends Node {
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
             workers.applyDirectory(changes);
+        }
+
+        @Override
+        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+            process.schedule(DISK_WRITE_NANOS, () -> {
+                disk = new StoredPolicy(disk.storageId(), policy, resumable);
+                onStored.run();
+            });
         }
 
         @Override

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.*;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -102,17 +103,21 @@ final class Leader implements PolicyLog, LeaderHost {
         });
     }
 
-    /** Forces the removal of {@code gatewayId}, and returns true, if the API would allow it. */
-    boolean forceRemoval(String gatewayId) {
-        boolean removable = authority.listGateways().stream()
-                .anyMatch(gateway -> gateway.member().getId().equals(gatewayId) && gateway.isRemovable());
-        if (removable) {
-            updatePolicy(
-                    "forced the removal of " + gatewayId,
-                    policy -> LeaseAuthority.forceRemoval(policy, gatewayId),
-                    _ -> {});
-        }
-        return removable;
+    List<LeaseAuthority.GatewayState> listGateways() {
+        return authority.listGateways();
+    }
+
+    void forceRemoval(String gatewayId) {
+        forceRemoval(gatewayId, () -> true);
+    }
+
+    /** Forces the removal of {@code gatewayId} if the API would allow it, and {@code precondition} holds just before the commit. */
+    void forceRemoval(String gatewayId, BooleanSupplier precondition) {
+        UnaryOperator<Policy> removal = authority.createForcedRemoval(gatewayId);
+        updatePolicy(
+                "forced the removal of " + gatewayId,
+                policy -> precondition.getAsBoolean() ? removal.apply(policy) : policy,
+                _ -> {});
     }
 
     void openSession(ControlLink.Session session) {

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
@@ -19,6 +20,7 @@ final class Operator {
 
     private final World world;
     private int digestCount;
+    private int keyCount;
 
     Operator(World world) {
         this.world = world;
@@ -77,6 +79,17 @@ final class Operator {
             default ->
                 revokeDigests(world.drawChance(0.2) ? CRITICAL_MODEL : world.selectRandom(OTHER_MODELS), _ -> {});
         }
+    }
+
+    /** Replaces the only client key with a new one. */
+    void revokeKey() {
+        ClientKey key = ClientKey.newBuilder().setName("key-" + ++keyCount).build();
+        submitChange(
+                "revoke a key",
+                policy ->
+                        policy.toBuilder().clearClientKeys().addClientKeys(key).build(),
+                List.of(),
+                world.checker::recordKeyRevocation);
     }
 
     /** Replaces every digest of the model with a new one. */

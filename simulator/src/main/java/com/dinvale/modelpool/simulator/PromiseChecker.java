@@ -40,7 +40,7 @@ final class PromiseChecker {
         long minRevision =
                 Math.max(acknowledgedRevocation, world.log.getState().message().getFencedRevision());
         double totalShare = 0;
-        for (GatewayNode gateway : world.gateways) {
+        for (GatewayNode gateway : world.gatewaysById.values()) {
             GatewayCoordinator coordinator = gateway.getCoordinator();
             if (coordinator != null && coordinator.hasLease()) {
                 if (gateway.getRevision() < minRevision) {
@@ -65,7 +65,7 @@ final class PromiseChecker {
 
     /** Runs every 100 ms. */
     void checkPeriodically() {
-        for (GatewayNode gateway : world.gateways) {
+        for (GatewayNode gateway : world.gatewaysById.values()) {
             GatewayCoordinator coordinator = gateway.getCoordinator();
             if (coordinator != null
                     && (gateway.hasLease()
@@ -136,6 +136,11 @@ final class PromiseChecker {
         if (world.log.getState().policy().getRevision() < revision) {
             throw new ViolationException("P4", "revision " + revision + " is acknowledged but not committed");
         }
+    }
+
+    /** From then on no gateway may hold a lease below {@code revision}, under which it would accept the key. */
+    void recordKeyRevocation(long revision) {
+        acknowledgedRevocation = Math.max(acknowledgedRevocation, revision);
     }
 
     long getAcknowledgedRevision() {

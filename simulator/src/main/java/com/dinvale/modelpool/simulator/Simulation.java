@@ -95,7 +95,7 @@ public final class Simulation {
         world.nodes.forEach(node -> world.time.schedule(
                 world.random.nextLong(
                         node instanceof GatewayNode && world.drawChance(0.2) ? 10 * SECOND : 300 * MILLISECOND),
-                node::startProcess));
+                () -> faults.startNode(node)));
         world.time.scheduleRepeating(100 * MILLISECOND, world.checker::checkPeriodically);
         world.time.scheduleRepeating(100 * MILLISECOND, this::sendTraffic);
         world.time.advanceBy(world.workers.isEmpty() ? SECOND : 4 * SECOND);
@@ -169,12 +169,22 @@ public final class Simulation {
         world.network.lossChance = world.selectRandom(List.of(0.0, 0.01, 0.2));
         world.network.stallChance = world.selectRandom(List.of(0.0, 0.001, 0.02));
         double faultChance = world.selectRandom(List.of(0.05, 0.1, 0.25));
+        double replacementChance = world.drawChance(0.2) ? 0.02 : 0;
         Scheduler.Timer timer = world.time.scheduleRepeating(100 * MILLISECOND, () -> {
             if (world.drawChance(faultChance)) {
                 world.time.schedule(world.random.nextLong(100 * MILLISECOND), faults::injectRandomFault);
             }
             if (world.drawChance(0.003)) {
                 faults.injectStaleRestart(operator);
+            }
+            if (world.drawChance(0.001)) {
+                faults.injectRestartDuringRemoval(operator);
+            }
+            if (world.drawChance(replacementChance)) {
+                faults.replaceGateway();
+            }
+            if (world.drawChance(0.01)) {
+                operator.revokeKey();
             }
             if (world.drawChance(world.workers.isEmpty() ? 0.08 : 0.03)) {
                 operator.applyRandomChange();
@@ -185,6 +195,12 @@ public final class Simulation {
         world.time.advanceBy(100 * MILLISECOND);
         faults.endFaults();
         world.gateways.forEach(GatewayNode::checkCounters);
+        for (int seconds = 0;
+                world.gatewaysById.size() > world.gateways.size() && !faults.removeReplacedGateways();
+                seconds++) {
+            requireCondition(seconds < 20, "P4", () -> "a replaced gateway is still listed after forced removals");
+            world.time.advanceBy(SECOND);
+        }
     }
 
     private void checkRecovery() {

@@ -2,7 +2,9 @@ package com.dinvale.modelpool.simulator;
 
 import java.util.*;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class World extends Environment {
     final PlantedBug bug;
     final List<GatewayNode> gateways = new ArrayList<>();
+    /** Also has the gateways that were replaced. */
+    final Map<String, GatewayNode> gatewaysById = new LinkedHashMap<>();
+
     final List<WorkerNode> workers = new ArrayList<>();
     final List<ControllerNode> controllers = new ArrayList<>();
     final ReplicatedLog log = new ReplicatedLog(this);
@@ -31,11 +36,18 @@ final class World extends Environment {
             controllers.add(new ControllerNode(this, "controller-" + index));
         }
         for (int index = 0; index < gatewayCount; index++) {
-            gateways.add(new GatewayNode(this, "gateway-" + index));
+            addGateway();
         }
         for (int index = 0; index < workerCount; index++) {
             workers.add(new WorkerNode(this, "worker-" + index));
         }
+    }
+
+    GatewayNode addGateway() {
+        GatewayNode gateway = new GatewayNode(this, "gateway-" + gatewaysById.size());
+        gateways.add(gateway);
+        gatewaysById.put(gateway.id, gateway);
+        return gateway;
     }
 
     /** Starts a pool without workers, and runs it until the gateways serve. */

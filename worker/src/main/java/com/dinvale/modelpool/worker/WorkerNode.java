@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.worker;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
@@ -242,7 +243,7 @@ public final class WorkerNode implements RunningNode {
                     .setNodeId(node.id())
                     .setIncarnation(incarnation)
                     .setClusterId(core.getPolicy().getPolicy().getClusterId())
-                    .setWorker(spec)
+                    .setPolicyVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy())).setWorker(spec)
                     .build();
         }
 

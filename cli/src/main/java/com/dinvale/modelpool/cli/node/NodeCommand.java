@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.cli.node;
 
+import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.cli.logging.Logging;
@@ -105,6 +106,9 @@ abstract class NodeCommand implements Callable<Integer> {
         }
         if (advertisedHost == null && (host.equals("0.0.0.0") || host.equals("::"))) {
             throw new InvalidInputException("--host " + host + " is a wildcard, so --advertise-host is required");
+        }
+        if (advertisedHost != null && !Address.isValid(advertisedHost + ":0")) {
+            throw new InvalidInputException("--advertise-host '" + advertisedHost + "' is not a host name or an IP address");
         }
         int defaultHttpPort = switch (role) {
             case CONTROLLER -> 8100;

@@ -80,9 +80,7 @@ public final class FenceService implements LeaderService {
 
     private CompletableFuture<Map<String, Long>> removeGateway(AdminRequest request) {
         String id = request.getParameter("id");
-        LeaseAuthority.GatewayState state = authority.listGateways().stream()
-                .filter(candidate -> candidate.member().getId().equals(id))
-                .findFirst()
+        LeaseAuthority.GatewayState state = authority.findGateway(id)
                 .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
         if (!state.isRemovable()) {
             throw new AdminException(
@@ -99,7 +97,7 @@ public final class FenceService implements LeaderService {
         return context.updatePolicy(
                         request.author(),
                         "gateways: forced the removal of " + id,
-                        policy -> LeaseAuthority.forceRemoval(policy, id))
+                        authority.createForcedRemoval(id))
                 .thenApply(policy -> Map.of("revision", policy.getRevision()));
     }
 

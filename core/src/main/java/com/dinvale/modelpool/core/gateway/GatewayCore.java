@@ -9,8 +9,10 @@ import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.PayloadHost;
 import com.dinvale.modelpool.core.routing.Router;
@@ -39,6 +41,9 @@ public final class GatewayCore<P> {
         /** The host dials these workers and passes their links to the router. Entries may repeat known workers. */
         void onWorkerDirectory(WorkerDirectory changes);
 
+        /** See {@link GatewayCoordinator.Host#storePolicy}. */
+        void storePolicy(Policy policy, boolean resumable, Runnable onStored);
+
         /** Whether this gateway lacks links to so many workers that another gateway may serve better. */
         boolean isMissingWorkers();
     }
@@ -55,6 +60,7 @@ public final class GatewayCore<P> {
             RoutingOptions options,
             String linkAddress,
             long incarnation,
+            StoredPolicy stored,
             Scheduler scheduler,
             RandomGenerator random,
             Host<P> host) {
@@ -62,7 +68,8 @@ public final class GatewayCore<P> {
         gatewayId = options.gatewayId();
         router = new Router<>(scheduler, random, new RoutingSide(), options);
         slowDetector = new SlowGatewayDetector(scheduler, host);
-        coordinator = new GatewayCoordinator(gatewayId, linkAddress, incarnation, scheduler, new CoordinationSide());
+        coordinator =
+                new GatewayCoordinator(gatewayId, linkAddress, incarnation, stored, scheduler, new CoordinationSide());
     }
 
     public Router<P> getRouter() {
@@ -193,6 +200,11 @@ public final class GatewayCore<P> {
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
             host.onWorkerDirectory(changes);
+        }
+
+        @Override
+        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+            host.storePolicy(policy, resumable, onStored);
         }
     }
 }

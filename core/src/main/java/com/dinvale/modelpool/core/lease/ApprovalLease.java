@@ -1,9 +1,10 @@
 package com.dinvale.modelpool.core.lease;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseGrant;
-import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * State         Event                                                        Next state
  * RECOVERING    a peer with a lease confirms, and that makes no majority     EXPIRED, or UNREGISTERED if not listed
  * RECOVERING    a grant; a majority confirms                                 HELD, or UNREGISTERED if not listed
+ * RECOVERING    it resumes from its disk (see tryResume)                     HELD or EXPIRED
  * UNREGISTERED  a policy lists this gateway                                  HELD, or EXPIRED without a current renewal
  * EXPIRED       a grant; a majority confirms                                 HELD
  * EXPIRED, HELD a policy omits it, moves it or declares it stopped           UNREGISTERED
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * HELD          a policy's new members lack a majority, and no grant holds   EXPIRED
  * </pre>
  *
- * <p>A grant counts once its revision is applied. A confirmation counts if the peer is not RECOVERING and knows no newer
- * revision; this gateway counts toward a majority unless it is RECOVERING itself.
+ * <p>A grant counts once its revision is applied. A confirmation counts if the peer is not RECOVERING, once the applied
+ * policy includes the peer's; this gateway counts toward a majority unless it is RECOVERING itself.
  */
 final class ApprovalLease {
     enum State {
@@ -42,8 +44,8 @@ final class ApprovalLease {
 
     private final GatewayMember self;
     private final Map<String, Peer> peers;
-    private List<GatewayMember> members = List.of();
-    private long revision;
+    private Policy policy = Policy.getDefaultInstance();
+    private List<GatewayMember> voters = List.of();
     private boolean registered;
     private boolean caughtUp;
     private boolean confirmedByLeader;
@@ -85,22 +87,28 @@ final class ApprovalLease {
         return confirmedByLeader;
     }
 
-    void onPolicy(Policy policy, long nowNanos) {
-        revision = policy.getRevision();
-        members = policy.getGatewaysList();
+    boolean isGrantValid(long nowNanos) {
+        return nowNanos < leaderExpiryNanos;
+    }
+
+    void onPolicy(Policy applied, long nowNanos) {
+        policy = applied;
+        voters = GatewayMembers.listVoters(policy.getGatewaysList());
         // Fences do not wait for a gateway that is declared stopped, so it must be registered again before it serves.
-        registered = members.stream()
+        registered = policy.getGatewaysList().stream()
                 .anyMatch(member -> member.getId().equals(self.getId())
                         && !member.getDeclaredStopped()
                         && member.getLinkAddress().equals(self.getLinkAddress()));
         if (pendingGrant != null) {
             onGrant(pendingGrant);
         }
+        // During rapid changes, every message of a peer can be ahead of this gateway when it arrives.
+        peers.values().forEach(this::recordConfirmation);
         renewByMajority(nowNanos);
     }
 
     void onGrant(LeaseGrant grant) {
-        if (grant.getRevision() > revision) {
+        if (grant.getRevision() > policy.getRevision()) {
             pendingGrant = grant;
             return;
         }
@@ -110,18 +118,57 @@ final class ApprovalLease {
         leaderExpiryNanos = Math.max(leaderExpiryNanos, grant.getRenewalNanos() + LeaseTiming.LEASE_NANOS);
     }
 
-    /** Takes the latest message of {@code peer}, which was sent after {@code echoNanos}, as a confirmation. */
-    void onPeerMessage(Peer peer, long echoNanos, long nowNanos) {
-        PeerMessage message = peer.latest;
-        if (echoNanos == 0 || !message.getCaughtUp() || message.getAppliedRevision() > revision) {
-            return;
-        }
-        peer.confirmedNanos = Math.max(peer.confirmedNanos, echoNanos);
-        // A lease holder knows every fenced revision, and no fence counts an incarnation that has exited.
-        caughtUp |= message.getHasLease();
+    /** Takes the latest message of {@code peer} as a confirmation. */
+    void onPeerMessage(Peer peer, long nowNanos) {
+        recordConfirmation(peer);
         if (!isValid(nowNanos)) {
             renewByMajority(nowNanos);
         }
+    }
+
+    private void recordConfirmation(Peer peer) {
+        if (peer.latest.getCaughtUp() && hasNothingNewer(peer)) {
+            peer.confirmedNanos = Math.max(peer.confirmedNanos, peer.latestEchoNanos);
+            // A lease holder knows every fenced revision, and no fence counts an incarnation that has exited.
+            caughtUp |= peer.latest.getHasLease();
+        }
+    }
+
+    /** Whether {@code peer} has answered this incarnation with a policy that the applied one includes. */
+    private boolean hasNothingNewer(Peer peer) {
+        PolicyVersion.Builder version = PolicyVersion.newBuilder().setRevision(peer.latest.getAppliedRevision());
+        if (peer.latest.hasSegmentId()) {
+            version.setSegmentId(peer.latest.getSegmentId());
+        }
+        return peer.latestEchoNanos != 0 && PolicyLineage.includesVersion(policy, version.build());
+    }
+
+    /**
+     * Ends the recovery of a gateway whose disk is resumable. Every voter must have answered, so that a minority of old disks
+     * does no harm. One must be caught up: gateways that have all restarted may all have been removed by force.
+     */
+    void tryResume() {
+        if (caughtUp || !registered) {
+            return;
+        }
+        int currentCount = 0;
+        boolean hasCaughtUpPeer = false;
+        for (GatewayMember voter : voters) {
+            Peer peer = peers.get(voter.getId());
+            if (voter.getId().equals(self.getId())) {
+                if (voter.getStorageId() != self.getStorageId()) {
+                    return;
+                }
+                currentCount++;
+            } else if (!voter.getDeclaredStopped()) {
+                if (peer == null || !hasNothingNewer(peer)) {
+                    return;
+                }
+                hasCaughtUpPeer |= peer.latest.getCaughtUp();
+                currentCount += peer.latest.getCaughtUp() || peer.latest.getResumed() ? 1 : 0;
+            }
+        }
+        caughtUp = hasCaughtUpPeer && currentCount >= Quorums.getMajoritySize(voters.size());
     }
 
     /**
@@ -129,17 +176,17 @@ final class ApprovalLease {
      * fence of a later revision does not wait for a lease from an earlier set of gateways.
      */
     void renewByMajority(long nowNanos) {
-        if (members.isEmpty()) {
+        if (voters.isEmpty()) {
             majorityExpiryNanos = 0;
             return;
         }
-        long[] confirmedNanos = new long[members.size()];
+        long[] confirmedNanos = new long[voters.size()];
         for (int index = 0; index < confirmedNanos.length; index++) {
-            String id = members.get(index).getId();
+            String id = voters.get(index).getId();
             Peer peer = peers.get(id);
             if (id.equals(self.getId())) {
                 confirmedNanos[index] = caughtUp ? nowNanos : 0;
-            } else if (peer != null) {
+            } else if (peer != null && (caughtUp || !voters.get(index).getDeclaredStopped())) {
                 confirmedNanos[index] = peer.confirmedNanos;
             }
         }

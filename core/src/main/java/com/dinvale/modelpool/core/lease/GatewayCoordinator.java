@@ -10,10 +10,12 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,12 @@ public final class GatewayCoordinator {
         void onPolicy(PolicySnapshot policy);
 
         void onWorkerDirectory(WorkerDirectory changes);
+
+        /**
+         * Writes the next incarnation's {@link StoredPolicy}. {@code onStored} runs once that incarnation cannot take an
+         * earlier policy for resumable. The next call follows it.
+         */
+        void storePolicy(Policy policy, boolean resumable, Runnable onStored);
     }
 
     private final GatewayMember self;
@@ -46,12 +54,18 @@ public final class GatewayCoordinator {
     private final Host host;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final Set<String> memberIds = new HashSet<>();
+    /** The other gateways of the policy, and those that its last change of gateways removed. */
+    private final Map<String, GatewayMember> listedPeers = new HashMap<>();
+
+    private final GatewayPolicy policy;
+    private final SilenceTracker silences = new SilenceTracker();
+    private final boolean resumed;
+    private final long startNanos;
     private final ApprovalLease lease;
     private final QuotaManager quotas;
     private final WorkerAddressBook workers = new WorkerAddressBook();
     private final Scheduler.Timer ticker;
-    private PolicySnapshot policy = PolicySnapshot.NONE;
-    private PolicySnapshot previousPolicy = PolicySnapshot.NONE;
+
     private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
     private long fencedRevision;
     private long sequence;
@@ -65,20 +79,37 @@ public final class GatewayCoordinator {
     private long relayedPolicyCount;
     private boolean hasLeader;
     private boolean draining;
+    /** 0 unless the gateway is leaving. */
+    private long leaveDeadlineNanos;
+
+    private @Nullable Runnable onLeft;
 
     /** {@code incarnation} is random, not 0, and new in every process. */
-    public GatewayCoordinator(String id, String linkAddress, long incarnation, Scheduler scheduler, Host host) {
-        self = GatewayMember.newBuilder().setId(id).setLinkAddress(linkAddress).build();
+    public GatewayCoordinator(
+            String id, String linkAddress, long incarnation, StoredPolicy stored, Scheduler scheduler, Host host) {
+        self = GatewayMember.newBuilder()
+                .setId(id)
+                .setLinkAddress(linkAddress)
+                .setStorageId(stored.storageId())
+                .build();
         this.incarnation = incarnation;
         this.host = host;
         clock = new ProcessClock(scheduler);
+        startNanos = clock.getNanos();
+        resumed = stored.resumable();
+        policy = new GatewayPolicy(stored, host, () -> reportToLeader(false));
         lease = new ApprovalLease(self, peers);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
         ticker = clock.scheduleRepeating(THRESHOLDS.heartbeatNanos(), this::onTick);
     }
 
     public PolicySnapshot getPolicy() {
-        return policy;
+        return policy.getApplied();
+    }
+
+    /** Returns the applied policy, or without one the policy from the disk. */
+    public Policy getNewestPolicy() {
+        return policy.getNewest();
     }
 
     public QuotaManager getQuotas() {
@@ -136,6 +167,30 @@ public final class GatewayCoordinator {
         reportToLeader(false);
     }
 
+    /**
+     * Asks the leader to remove this drained gateway, and runs {@code callback} once that is fenced or cannot be expected.
+     * Until then the gateway still votes, so its exit leaves no dead member in the others' quorums.
+     */
+    public void leavePool(Runnable callback) {
+        draining = true;
+        leaveDeadlineNanos = clock.getNanos() + THRESHOLDS.leaveNanos();
+        onLeft = callback;
+        reportToLeader(false);
+        checkRemoval(clock.getNanos());
+    }
+
+    private void checkRemoval(long nowNanos) {
+        Runnable callback = onLeft;
+        if (callback != null
+                && (nowNanos >= leaveDeadlineNanos
+                        || !(hasLeader || lease.isGrantValid(nowNanos))
+                        || RevocationFence.listUnfencedMembers(getPolicy().getPolicy(), fencedRevision).stream()
+                                .noneMatch(member -> GatewayMembers.isSameGateway(member, self)))) {
+            onLeft = null;
+            callback.run();
+        }
+    }
+
     public void close() {
         ticker.cancel();
     }
@@ -163,6 +218,7 @@ public final class GatewayCoordinator {
         raiseFencedRevision(reply.getFencedRevision());
         if (reply.hasGrant() && reply.getGrant().getIncarnation() == incarnation) {
             lease.onGrant(reply.getGrant());
+            silences.onGrant(reply.getGrant());
         }
         if (reply.hasProbe()) {
             lastProbe = reply.getProbe();
@@ -171,16 +227,30 @@ public final class GatewayCoordinator {
     }
 
     public void onPeerMessage(PeerMessage message) {
-        String clusterId = policy.getPolicy().getClusterId();
+        String clusterId = policy.getNewest().getClusterId();
         if (message.getGatewayId().equals(self.getId())
                 || (!clusterId.isEmpty()
                         && !message.getClusterId().isEmpty()
                         && !clusterId.equals(message.getClusterId()))) {
             return;
         }
+        if (getPolicy().getRevision() == 0 && !clusterId.isEmpty()) {
+            applyPolicy(PolicyUpdate.newBuilder().setPolicy(policy.getNewest()).build());
+        }
+        // A process that the policy does not list may belong to a copy of this cluster, or use the id of a running one.
+        GatewayMember member = listedPeers.get(message.getGatewayId());
+        if (getPolicy().getRevision() != 0
+                && (member == null
+                        || !GatewayMembers.matchesProcess(member, message.getLinkAddress(), message.getStorageId()))) {
+            return;
+        }
         long nowNanos = quotas.expireShares();
         recordContact(nowNanos);
         lastPeerNanos = nowNanos;
+        silences.recordContact(
+                new GatewayMembers.Key(
+                        message.getGatewayId(), member == null ? message.getLinkAddress() : member.getLinkAddress()),
+                nowNanos);
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
         boolean newIncarnation = peer.latest.getIncarnation() != message.getIncarnation();
@@ -197,10 +267,10 @@ public final class GatewayCoordinator {
         if (message.hasDirectory() && !hasLeader) {
             applyDirectory(workers.findChanges(message.getDirectory(), message.getHasLeader()));
         }
-        if (policy.getRevision() != 0) {
+        if (getPolicy().getRevision() != 0) {
             raiseFencedRevision(message.getFencedRevision());
         }
-        lease.onPeerMessage(peer, echoNanos, nowNanos);
+        lease.onPeerMessage(peer, nowNanos);
         quotas.onPeerMessage(peer.id, message.getClockNanos(), echoNanos, message.getQuota());
         if (newIncarnation || message.getRequestsPolicy() || message.getRequestsDirectory()) {
             answerPeer(peer, message);
@@ -209,9 +279,9 @@ public final class GatewayCoordinator {
 
     private void answerPeer(Peer peer, PeerMessage request) {
         PeerMessage.Builder reply = PeerMessage.newBuilder();
-        if (request.getRequestsPolicy() && request.getAppliedRevision() < policy.getRevision()) {
-            boolean oneBehind = request.getAppliedRevision() == previousPolicy.getRevision();
-            reply.setPolicyUpdate(policy.createUpdate(oneBehind ? previousPolicy : PolicySnapshot.NONE));
+        if (request.getRequestsPolicy()
+                && request.getAppliedRevision() < getPolicy().getRevision()) {
+            reply.setPolicyUpdate(policy.createUpdate(request.getAppliedRevision()));
         }
         if (request.getRequestsDirectory()) {
             reply.setDirectory(workers.createSnapshot());
@@ -220,12 +290,19 @@ public final class GatewayCoordinator {
     }
 
     private boolean applyPolicy(PolicyUpdate update) {
-        PolicySnapshot next = policy.applyUpdate(update);
-        if (next.getRevision() == policy.getRevision()) {
+        if (!policy.applyUpdate(update)) {
             return false;
         }
-        previousPolicy = policy;
-        policy = next;
+        PolicySnapshot next = getPolicy();
+        listedPeers.clear();
+        GatewayMembers.listCurrentAndPrevious(next.getPolicy())
+                .forEach(member -> listedPeers.putIfAbsent(member.getId(), member));
+        peers.values().removeIf(peer -> {
+            GatewayMember member = listedPeers.get(peer.id);
+            return member == null
+                    || !GatewayMembers.matchesProcess(member, peer.latest.getLinkAddress(), peer.latest.getStorageId());
+        });
+        silences.onPolicy(next.getPolicy());
         memberIds.clear();
         for (GatewayMember member : next.getPolicy().getGatewaysList()) {
             if (!member.getId().equals(self.getId())) {
@@ -236,7 +313,9 @@ public final class GatewayCoordinator {
         quotas.onPolicy(next, lease.isConfirmedByLeader());
         lease.onPolicy(next.getPolicy(), clock.getNanos());
         host.onPolicy(next);
-        reportToLeader(!lease.isValid(clock.getNanos()));
+        if (!lease.isValid(clock.getNanos())) {
+            reportToLeader(true);
+        }
         return true;
     }
 
@@ -257,7 +336,14 @@ public final class GatewayCoordinator {
     private void onTick() {
         long nowNanos = clock.getNanos();
         quotas.onTick();
+        if (resumed && nowNanos - startNanos > THRESHOLDS.resumeNanos()) {
+            lease.tryResume();
+        }
         lease.renewByMajority(nowNanos);
+        if (lease.isCaughtUp()) {
+            policy.markResumable();
+        }
+        checkRemoval(nowNanos);
         peers.values()
                 .removeIf(peer ->
                         nowNanos - peer.lastHeardNanos > THRESHOLDS.retentionNanos() && !memberIds.contains(peer.id));
@@ -266,7 +352,9 @@ public final class GatewayCoordinator {
         }
         Peer policySource = null;
         if (nowNanos >= nextPolicyRequestNanos) {
-            policySource = selectPeer(nowNanos, latest -> latest.getAppliedRevision() > policy.getRevision());
+            policySource = selectPeer(
+                    nowNanos,
+                    latest -> latest.getAppliedRevision() > getPolicy().getRevision());
             nextPolicyRequestNanos = policySource == null ? 0 : nowNanos + THRESHOLDS.relayIntervalNanos();
         }
         Peer directorySource = null;
@@ -304,7 +392,11 @@ public final class GatewayCoordinator {
         LeaseRequestMessage.Builder report = LeaseRequestMessage.newBuilder()
                 .setIncarnation(incarnation)
                 .setLinkAddress(self.getLinkAddress())
-                .setAppliedRevision(policy.getRevision())
+                .setStorageId(self.getStorageId())
+                .setAppliedRevision(policy.getStoredRevision())
+                .setPolicyVersion(policy.getAppliedVersion())
+                .addAllDisputedGatewayIds(silences.listDisputedIds())
+                .setLeaving(leaveDeadlineNanos != 0)
                 .setRenewalNanos(renew ? nowNanos : 0)
                 .setProbe(lastProbe)
                 .setDraining(draining);
@@ -325,16 +417,22 @@ public final class GatewayCoordinator {
 
     private void sendToPeer(Peer peer, PeerMessage.Builder message) {
         long nowNanos = clock.getNanos();
+        if (policy.getAppliedVersion().hasSegmentId()) {
+            message.setSegmentId(policy.getAppliedVersion().getSegmentId());
+        }
         host.sendToPeer(
                 peer.id,
                 message.setGatewayId(self.getId())
-                        .setClusterId(policy.getPolicy().getClusterId())
+                        .setClusterId(policy.getAppliedVersion().getClusterId())
+                        .setLinkAddress(self.getLinkAddress())
+                        .setStorageId(self.getStorageId())
+                        .setResumed(resumed)
                         .setIncarnation(incarnation)
                         .setSequence(++sequence)
                         .setClockNanos(nowNanos)
                         .setEchoIncarnation(peer.latest.getIncarnation())
                         .setEchoNanos(peer.latest.getClockNanos())
-                        .setAppliedRevision(policy.getRevision())
+                        .setAppliedRevision(getPolicy().getRevision())
                         .setFencedRevision(fencedRevision)
                         .setCaughtUp(lease.isCaughtUp())
                         .setHasLease(lease.isValid(nowNanos))

@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.core.lease;
 
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from one incarnation of a gateway. */
 final class GatewayRecord {
@@ -16,6 +18,16 @@ final class GatewayRecord {
 
     GatewayRecord(LeaseRequestMessage first) {
         latest = first;
+    }
+
+    /** Returns the record of the process that {@code member} stands for, or of its successor. */
+    static @Nullable GatewayRecord findRecord(Map<String, GatewayRecord> records, GatewayMember member) {
+        GatewayRecord record = records.get(member.getId());
+        return record != null
+                        && GatewayMembers.matchesProcess(
+                                member, record.latest.getLinkAddress(), record.latest.getStorageId())
+                ? record
+                : null;
     }
 
     void recordReport(LeaseRequestMessage report, long nowNanos, long fencedRevision) {

@@ -7,22 +7,25 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the policy's set of gateways in line with those that run. One change may add and remove many gateways, and the
- * next one starts only when it is fenced.
+ * next one starts only when it is fenced. While it cannot be, new gateways are added without a vote.
  */
 final class GatewayRegistry {
 
     private final PolicyLog log;
     private final Scheduler clock;
     private final Map<String, GatewayRecord> records;
-    private final Map<String, Long> lastSeenNanos = new HashMap<>();
+    private final Map<GatewayMembers.Key, Long> lastSeenNanos = new HashMap<>();
     private boolean updating;
 
     GatewayRegistry(PolicyLog log, Scheduler clock, Map<String, GatewayRecord> records) {
@@ -31,133 +34,163 @@ final class GatewayRegistry {
         this.records = records;
     }
 
-    /** Returns for how long neither the leader nor a gateway that reports to it has heard from {@code gatewayId}. */
-    long getSilenceNanos(String gatewayId) {
+    /** Returns for how long neither the leader nor a gateway that reports to it has heard from {@code member}. */
+    long getSilenceNanos(GatewayMember member) {
         long nowNanos = clock.getNanos();
-        return nowNanos - lastSeenNanos.getOrDefault(gatewayId, nowNanos);
+        return nowNanos - lastSeenNanos.getOrDefault(GatewayMembers.getKey(member), nowNanos);
+    }
+
+    /** Returns whether a live gateway may have heard {@code member} after it was declared stopped. */
+    boolean isDisputed(GatewayMember member) {
+        return records.values().stream()
+                .anyMatch(record -> isLive(record)
+                        && record.latest.getDisputedGatewayIdsList().contains(member.getId()));
     }
 
     void updateGateways() {
         Policy policy = log.getPolicy();
         updateLiveness(policy);
-        if (updating
-                || policy.getRevision() == 0
-                || RevocationFence.isGatewayChangePending(policy, log.getFencedRevision())) {
+        if (updating || policy.getRevision() == 0) {
             return;
         }
-        List<GatewayMember> members = planGateways(policy);
+        boolean pending = RevocationFence.isGatewayChangePending(policy, log.getFencedRevision());
+        List<GatewayMember> members = pending ? planNonvotingGateways(policy) : planGateways(policy);
         if (!members.equals(policy.getGatewaysList())) {
             updating = true;
             log.updatePolicy(
                     describeChange(policy.getGatewaysList(), members),
                     newest -> newest.getGatewaysList().equals(policy.getGatewaysList())
                                     && newest.getPreviousGatewaysRevision() == policy.getPreviousGatewaysRevision()
-                            ? newest.toBuilder()
-                                    .clearGateways()
-                                    .addAllGateways(members)
-                                    .clearPreviousGateways()
-                                    .addAllPreviousGateways(newest.getGatewaysList())
-                                    .setPreviousGatewaysRevision(newest.getRevision())
-                                    .build()
+                            ? replaceGateways(newest, members, pending)
                             : newest,
                     committed -> updating = false);
         }
     }
 
-    static Policy declareStopped(Policy policy, String gatewayId) {
-        return policy.toBuilder()
-                .clearGateways()
-                .addAllGateways(markStopped(policy.getGatewaysList(), gatewayId))
-                .clearPreviousGateways()
-                .addAllPreviousGateways(markStopped(policy.getPreviousGatewaysList(), gatewayId))
-                .build();
+    private static Policy replaceGateways(Policy policy, List<GatewayMember> members, boolean extendsPendingChange) {
+        Policy.Builder next = policy.toBuilder().clearGateways().addAllGateways(members);
+        if (!extendsPendingChange) {
+            next.clearPreviousGateways()
+                    .addAllPreviousGateways(policy.getGatewaysList())
+                    .setPreviousGatewaysRevision(policy.getRevision());
+        }
+        return next.build();
     }
 
-    private static List<GatewayMember> markStopped(List<GatewayMember> members, String gatewayId) {
-        return members.stream()
-                .map(member -> member.getId().equals(gatewayId)
-                        ? member.toBuilder().setDeclaredStopped(true).build()
-                        : member)
-                .toList();
+    static Policy declareStopped(Policy policy, List<GatewayMember> stopped) {
+        Policy.Builder next = policy.toBuilder();
+        Stream.concat(next.getGatewaysBuilderList().stream(), next.getPreviousGatewaysBuilderList().stream())
+                .filter(member ->
+                        stopped.stream().anyMatch(other -> GatewayMembers.isSameGateway(member.build(), other)))
+                .forEach(member -> member.setDeclaredStopped(true).setDeclaredRevision(policy.getRevision() + 1));
+        return next.build();
     }
 
     private void updateLiveness(Policy policy) {
         long nowNanos = clock.getNanos();
-        Set<String> ids = new HashSet<>();
-        policy.getGatewaysList().forEach(member -> ids.add(member.getId()));
-        policy.getPreviousGatewaysList().forEach(member -> ids.add(member.getId()));
-        lastSeenNanos.keySet().retainAll(ids);
+        List<GatewayMember> members = GatewayMembers.listCurrentAndPrevious(policy);
+        Set<String> ids = members.stream().map(GatewayMember::getId).collect(Collectors.toSet());
+        lastSeenNanos
+                .keySet()
+                .retainAll(members.stream().map(GatewayMembers::getKey).collect(Collectors.toSet()));
         records.entrySet()
                 .removeIf(entry -> !ids.contains(entry.getKey())
                         && nowNanos - entry.getValue().lastHeardNanos > THRESHOLDS.removalNanos());
-        for (String id : ids) {
-            GatewayRecord record = records.get(id);
-            lastSeenNanos.putIfAbsent(id, nowNanos);
+        for (GatewayMember member : members) {
+            GatewayMembers.Key key = GatewayMembers.getKey(member);
+            GatewayRecord record = GatewayRecord.findRecord(records, member);
+            lastSeenNanos.putIfAbsent(key, nowNanos);
             if (record != null) {
-                lastSeenNanos.merge(id, record.lastHeardNanos, Math::max);
+                lastSeenNanos.merge(key, record.lastHeardNanos, Math::max);
             }
-            if (!isLive(id) && isHeardByPeer(id, policy)) {
-                lastSeenNanos.merge(id, nowNanos - THRESHOLDS.silenceNanos(), Math::max);
+            if (!isLive(record) && isHeardByPeer(member, policy)) {
+                lastSeenNanos.merge(key, nowNanos - THRESHOLDS.silenceNanos(), Math::max);
             }
         }
     }
 
-    private boolean isHeardByPeer(String gatewayId, Policy policy) {
-        return policy.getGatewaysList().stream()
-                        .anyMatch(member -> member.getId().equals(gatewayId))
-                && records.entrySet().stream()
-                        .anyMatch(entry -> isLive(entry.getKey())
-                                && entry.getValue().latest.getAppliedRevision() > policy.getPreviousGatewaysRevision()
-                                && !entry.getValue()
-                                        .latest
-                                        .getSilentGatewayIdsList()
-                                        .contains(gatewayId));
+    private boolean isHeardByPeer(GatewayMember member, Policy policy) {
+        return policy.getGatewaysList().contains(member)
+                && records.values().stream()
+                        .anyMatch(record -> isLive(record)
+                                && record.latest.getAppliedRevision() > policy.getPreviousGatewaysRevision()
+                                && !record.latest.getSilentGatewayIdsList().contains(member.getId()));
     }
 
-    private boolean isLive(String gatewayId) {
-        GatewayRecord record = records.get(gatewayId);
+    private boolean isLive(@Nullable GatewayRecord record) {
         return record != null && clock.getNanos() - record.lastHeardNanos < THRESHOLDS.silenceNanos();
+    }
+
+    private boolean canFence(List<GatewayMember> members) {
+        Predicate<GatewayMember> isLive = member -> isLive(GatewayRecord.findRecord(records, member));
+        List<GatewayMember> voters = GatewayMembers.listVoters(members);
+        return voters.stream().filter(isLive).count() >= Math.max(1, Quorums.getBlockingSize(voters.size()))
+                || members.stream().allMatch(isLive.or(member -> member.getDeclaredStopped() && !isDisputed(member)));
     }
 
     private List<GatewayMember> planGateways(Policy policy) {
         // Without a live blocking set, a suspension or removal could not be fenced, and would hold up registrations.
-        long liveCount = policy.getGatewaysList().stream()
-                .filter(member -> isLive(member.getId()))
-                .count();
-        boolean canFence = liveCount >= Quorums.getBlockingSize(policy.getGatewaysCount())
-                || policy.getGatewaysList().stream()
-                        .allMatch(member -> member.getDeclaredStopped() || isLive(member.getId()));
+        boolean canFence = canFence(policy.getGatewaysList());
         Map<String, GatewayMember> members = new TreeMap<>();
         for (GatewayMember member : policy.getGatewaysList()) {
-            GatewayRecord record = records.get(member.getId());
-            long silenceNanos = canFence ? getSilenceNanos(member.getId()) : 0;
+            GatewayRecord record = GatewayRecord.findRecord(records, member);
+            long silenceNanos = canFence ? getSilenceNanos(member) : 0;
             long removalNanos = member.getDeclaredStopped()
                     ? THRESHOLDS.silenceNanos()
                     : record != null && record.latest.getDraining()
                             ? THRESHOLDS.retentionNanos()
                             : THRESHOLDS.removalNanos();
-            if (silenceNanos < removalNanos) {
+            if (silenceNanos < removalNanos && !(canFence && record != null && record.latest.getLeaving())) {
                 members.put(
                         member.getId(),
-                        silenceNanos < THRESHOLDS.suspensionNanos()
-                                ? member
-                                : member.toBuilder().setQuotaSuspended(true).build());
+                        member.toBuilder()
+                                .setQuotaSuspended(
+                                        member.getQuotaSuspended() || silenceNanos >= THRESHOLDS.suspensionNanos())
+                                .setNonvoting(false)
+                                .build());
             }
         }
         records.forEach((id, record) -> {
-            boolean draining = record.latest.getDraining();
-            if (isLive(id)
-                    && (members.containsKey(id) || (!draining && members.size() < THRESHOLDS.maxGatewayCount()))) {
+            if (members.containsKey(id) ? isLive(record) : canRegister(record, members.size())) {
                 members.put(
                         id,
-                        GatewayMember.newBuilder()
-                                .setId(id)
-                                .setLinkAddress(record.latest.getLinkAddress())
-                                .setQuotaSuspended(draining)
+                        createMember(id, record)
+                                .setQuotaSuspended(record.latest.getDraining())
                                 .build());
             }
         });
         return List.copyOf(members.values());
+    }
+
+    /** A gateway without a vote or a share changes no quorum, so it need not wait for the pending change. It borrows quota. */
+    private List<GatewayMember> planNonvotingGateways(Policy policy) {
+        if (canFence(policy.getPreviousGatewaysList())) {
+            return policy.getGatewaysList();
+        }
+        Map<String, GatewayMember> members = new TreeMap<>();
+        policy.getGatewaysList().forEach(member -> members.put(member.getId(), member));
+        records.forEach((id, record) -> {
+            if (canRegister(record, members.size())) {
+                members.putIfAbsent(
+                        id,
+                        createMember(id, record)
+                                .setQuotaSuspended(true)
+                                .setNonvoting(true)
+                                .build());
+            }
+        });
+        return List.copyOf(members.values());
+    }
+
+    private boolean canRegister(GatewayRecord record, int memberCount) {
+        return isLive(record) && !record.latest.getDraining() && memberCount < THRESHOLDS.maxGatewayCount();
+    }
+
+    private static GatewayMember.Builder createMember(String id, GatewayRecord record) {
+        return GatewayMember.newBuilder()
+                .setId(id)
+                .setLinkAddress(record.latest.getLinkAddress())
+                .setStorageId(record.latest.getStorageId());
     }
 
     private static String describeChange(List<GatewayMember> before, List<GatewayMember> after) {
@@ -168,8 +201,10 @@ final class GatewayRegistry {
             GatewayMember previous = remaining.remove(member.getId());
             if (previous == null
                     || previous.getDeclaredStopped() != member.getDeclaredStopped()
+                    || previous.getNonvoting() != member.getNonvoting()
+                    || previous.getStorageId() != member.getStorageId()
                     || !previous.getLinkAddress().equals(member.getLinkAddress())) {
-                parts.add("registered " + member.getId());
+                parts.add("registered " + member.getId() + (member.getNonvoting() ? " without a vote" : ""));
             } else if (!previous.equals(member)) {
                 parts.add((member.getQuotaSuspended() ? "suspended" : "restored") + " the quota share of "
                         + member.getId());

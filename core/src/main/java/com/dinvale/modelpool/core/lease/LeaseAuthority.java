@@ -9,11 +9,14 @@ import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /** The leader's side of coordination, for one term: it renews leases, registers gateways and acknowledges changes. */
 public final class LeaseAuthority {
@@ -100,23 +103,38 @@ public final class LeaseAuthority {
     /** Returns the registered gateways, and those whose removal is not fenced yet. */
     public List<GatewayState> listGateways() {
         Policy policy = log.getPolicy();
-        Map<String, GatewayMember> members = new TreeMap<>();
-        if (RevocationFence.isGatewayChangePending(policy, log.getFencedRevision())) {
-            policy.getPreviousGatewaysList().forEach(member -> members.put(member.getId(), member));
+        List<GatewayMember> members = new ArrayList<>();
+        for (GatewayMember member : RevocationFence.listUnfencedMembers(policy, log.getFencedRevision())) {
+            if (members.stream().noneMatch(other -> GatewayMembers.isSameGateway(member, other))) {
+                members.add(
+                        registry.isDisputed(member)
+                                ? member.toBuilder().setDeclaredStopped(false).build()
+                                : member);
+            }
         }
-        policy.getGatewaysList().forEach(member -> members.put(member.getId(), member));
-        return members.values().stream()
-                .map(member ->
-                        new GatewayState(member, getAppliedRevision(member), registry.getSilenceNanos(member.getId())))
+        return members.stream()
+                .sorted(Comparator.comparing(GatewayMember::getId))
+                .map(member -> new GatewayState(member, getAppliedRevision(member), registry.getSilenceNanos(member)))
                 .toList();
     }
 
+    /** Returns the entry of {@link #listGateways} with {@code gatewayId}; of two, the one that has been silent longer. */
+    public Optional<GatewayState> findGateway(String gatewayId) {
+        return listGateways().stream()
+                .filter(state -> state.member().getId().equals(gatewayId))
+                .max(Comparator.comparingLong(GatewayState::silenceNanos));
+    }
+
     /**
-     * Declares a gateway stopped, so that no fence waits for it once all others have confirmed, and it is removed. Safe
-     * only if its process stays stopped until {@link #listGateways} no longer lists it.
+     * Returns the change that declares the removable gateways with {@code gatewayId} stopped, so that no fence waits for
+     * them once all others have confirmed. Safe only if they, and those declared before, are stopped when it is committed.
      */
-    public static Policy forceRemoval(Policy policy, String gatewayId) {
-        return GatewayRegistry.declareStopped(policy, gatewayId);
+    public UnaryOperator<Policy> createForcedRemoval(String gatewayId) {
+        List<GatewayMember> stopped = listGateways().stream()
+                .filter(state -> state.member().getId().equals(gatewayId) && state.isRemovable())
+                .map(GatewayState::member)
+                .toList();
+        return policy -> GatewayRegistry.declareStopped(policy, stopped);
     }
 
     /** Answers the renewals that have arrived with one linearizable read, which starts after all of them. */
@@ -159,7 +177,7 @@ public final class LeaseAuthority {
     }
 
     private boolean isComplete(Acknowledgement acknowledgement) {
-        List<GatewayMember> members = log.getPolicy().getGatewaysList();
+        List<GatewayMember> members = GatewayMembers.listVoters(log.getPolicy().getGatewaysList());
         long appliedCount = members.stream()
                 .filter(member -> getAppliedRevision(member) >= acknowledgement.revision())
                 .count();
@@ -168,7 +186,7 @@ public final class LeaseAuthority {
     }
 
     private long getAppliedRevision(GatewayMember member) {
-        GatewayRecord record = records.get(member.getId());
+        GatewayRecord record = GatewayRecord.findRecord(records, member);
         return record == null ? 0 : record.getAppliedRevision();
     }
 

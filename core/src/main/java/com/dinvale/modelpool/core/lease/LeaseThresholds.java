@@ -14,6 +14,8 @@ package com.dinvale.modelpool.core.lease;
  * @param suspensionNanos a silent gateway's quota share passes to the others after this time
  * @param removalNanos a silent gateway is removed after this time, which outlasts a restart
  * @param retentionNanos a gateway that has drained, or is not registered, is forgotten after this silence
+ * @param resumeNanos a restarted gateway looks for the leader this long before it relies on its disk
+ * @param leaveNanos a gateway that exits waits this long for its removal; it spans two fences that wait for a lease
  * @param maxGatewayCount the mesh between gateways is complete, so its cost grows with the square of this
  */
 record LeaseThresholds(
@@ -27,6 +29,8 @@ record LeaseThresholds(
         long suspensionNanos,
         long removalNanos,
         long retentionNanos,
+        long resumeNanos,
+        long leaveNanos,
         int maxGatewayCount) {
     private static final long MILLISECOND = 1_000_000;
 
@@ -41,5 +45,7 @@ record LeaseThresholds(
             /* suspensionNanos= */ 1500 * MILLISECOND,
             /* removalNanos= */ 30_000 * MILLISECOND,
             /* retentionNanos= */ 10_000 * MILLISECOND,
+            /* resumeNanos= */ 2000 * MILLISECOND,
+            /* leaveNanos= */ 10_000 * MILLISECOND,
             /* maxGatewayCount= */ 256);
 }

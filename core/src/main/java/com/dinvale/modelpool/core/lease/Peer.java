@@ -17,6 +17,9 @@ final class Peer {
     /** At this time or later, the peer was caught up and knew no newer revision than this gateway. */
     long confirmedNanos;
 
+    /** The value of this gateway's clock that {@link #latest} echoes; 0 if none. */
+    long latestEchoNanos;
+
     Peer(String id) {
         this.id = id;
     }
@@ -34,6 +37,7 @@ final class Peer {
                     ? message.toBuilder().clearPolicyUpdate().clearDirectory().build()
                     : message;
             lastHeardNanos = nowNanos;
+            latestEchoNanos = messageEchoNanos;
             echoNanos = Math.max(echoNanos, messageEchoNanos);
         }
         return inOrder;

@@ -11,7 +11,7 @@ public interface PolicyLog {
     /** Returns the newest committed policy that this leader has applied. */
     Policy getPolicy();
 
-    /** Returns the newest revision that took an approval away. */
+    /** Returns the newest revision that changed which requests are valid, and so needs a fence. */
     long getLastRevokingRevision();
 
     /** Returns the revision below which no gateway can serve any more. */

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  *
  * <p>A revision is fenced at time p if, in each set of gateways that an unfenced older revision names, either every
  * gateway had applied it by p, or a blocking set had applied it one lease before p. Only incarnations that answer a probe
- * sent at p or later count, because a gateway that restarts forgets what it applied.
+ * sent at p or later count, because a gateway that restarts may have lost its disk.
  */
 final class RevocationFence {
 
@@ -48,6 +48,13 @@ final class RevocationFence {
     /** Whether gateways may still serve under {@code policy.previous_gateways}. */
     static boolean isGatewayChangePending(Policy policy, long fencedRevision) {
         return policy.getPreviousGatewaysRevision() != 0 && fencedRevision <= policy.getPreviousGatewaysRevision();
+    }
+
+    /** Returns the gateways that may serve: the registered ones, and those whose removal is not fenced. */
+    static List<GatewayMember> listUnfencedMembers(Policy policy, long fencedRevision) {
+        return isGatewayChangePending(policy, fencedRevision)
+                ? GatewayMembers.listCurrentAndPrevious(policy)
+                : policy.getGatewaysList();
     }
 
     void addTarget(long revision) {
@@ -99,10 +106,11 @@ final class RevocationFence {
     private boolean isSetFenced(List<GatewayMember> members, long revision, long atNanos, long minProbedNanos) {
         int appliedCount = 0;
         int waitedCount = 0;
+        int voterCount = 0;
         for (GatewayMember member : members) {
-            GatewayRecord record = records.get(member.getId());
-            if (member.getDeclaredStopped()
-                    && (record == null || atNanos - record.lastHeardNanos > LeaseTiming.LEASE_NANOS)) {
+            GatewayRecord record = GatewayRecord.findRecord(records, member);
+            voterCount += member.getNonvoting() ? 0 : 1;
+            if (isPresumedStopped(member, atNanos) && isDeclarationConfirmed(member, members, atNanos)) {
                 // It cannot serve, but it does not shrink the blocking set: stale gateways still count it as a voter.
                 appliedCount++;
             } else if (record != null && record.probedNanos >= minProbedNanos) {
@@ -110,9 +118,27 @@ final class RevocationFence {
                 // The process at the registered address may be paused rather than gone, so its lease must run out.
                 boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
                 appliedCount += sameAddress && appliedNanos <= atNanos ? 1 : 0;
-                waitedCount += appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
+                waitedCount += !member.getNonvoting() && appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
             }
         }
-        return appliedCount == members.size() || waitedCount >= Quorums.getBlockingSize(members.size());
+        return appliedCount == members.size() || waitedCount >= Math.max(1, Quorums.getBlockingSize(voterCount));
+    }
+
+    private boolean isPresumedStopped(GatewayMember member, long atNanos) {
+        GatewayRecord record = GatewayRecord.findRecord(records, member);
+        return member.getDeclaredStopped()
+                && (record == null || atNanos - record.lastHeardNanos > LeaseTiming.LEASE_NANOS);
+    }
+
+    /** Whether each of {@code members} that runs has applied the declaration, and has not heard {@code declared} since. */
+    private boolean isDeclarationConfirmed(GatewayMember declared, List<GatewayMember> members, long atNanos) {
+        return members.stream()
+                .filter(member -> !isPresumedStopped(member, atNanos))
+                .allMatch(member -> {
+                    GatewayRecord record = GatewayRecord.findRecord(records, member);
+                    return record != null
+                            && record.getAppliedRevision() >= declared.getDeclaredRevision()
+                            && !record.latest.getDisputedGatewayIdsList().contains(declared.getId());
+                });
     }
 }

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -142,7 +143,9 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         long revision = epoch << EPOCH_SHIFT;
         ControllerState.Builder next = message.toBuilder()
                 .clearSuccessor()
-                .setPolicy(policy.getPolicy().toBuilder().setRevision(revision))
+                // Two restores can choose the same epoch; the time tells them apart.
+                .setPolicy(PolicyLineage.extendLineage(
+                        policy.getPolicy().toBuilder().setRevision(revision), entry.getTimeMillis(), true))
                 .setLastRevokingRevision(revision);
         recordHistory(entry, next);
         return next.build();
@@ -170,8 +173,10 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         next.setPolicy(nextPolicy.getPolicy())
                 .clearRevocations()
                 .addAllRevocations(selectNewest(revocations, MAX_REVOCATIONS));
-        // A new key is fenced too, because a stale gateway would answer 401, on which no client fails over.
+        // An addition is fenced too, because a stale gateway would answer 401, 404 or 413, on which no client fails
+        // over.
         if (!added.isEmpty()
+                || nextPolicy.getPolicy().getModelsList().stream().anyMatch(this::changesValidRequests)
                 || !nextPolicy
                         .getPolicy()
                         .getClientKeysList()
@@ -181,6 +186,15 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
                 || !listGatewayIds(nextPolicy).equals(listGatewayIds(policy))) {
             next.setLastRevokingRevision(nextPolicy.getRevision());
         }
+    }
+
+    /** Returns whether {@code next} is a new model, approves a new digest, or has another limit on requests. */
+    private boolean changesValidRequests(ModelPolicy next) {
+        ModelPolicy current = policy.findModel(next.getName());
+        return current == null
+                || current.getMaxRequestBytes() != next.getMaxRequestBytes()
+                || next.getApprovedList().stream()
+                        .anyMatch(artifact -> policy.findApproval(next.getName(), artifact.getDigest()) == null);
     }
 
     private void recordWorkers(WorkerDirectory changes, ControllerState.Builder next) {

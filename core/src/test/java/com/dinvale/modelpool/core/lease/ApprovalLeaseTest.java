@@ -146,7 +146,8 @@ class ApprovalLeaseTest {
         for (String id : peerIds) {
             Peer peer = peers.computeIfAbsent(id, Peer::new);
             peer.latest = message.build();
-            lease.onPeerMessage(peer, nowNanos, nowNanos);
+            peer.latestEchoNanos = nowNanos;
+            lease.onPeerMessage(peer, nowNanos);
         }
     }
 

@@ -84,7 +84,7 @@ class PoolChangeTest {
     @Test
     void staleFileCanNeitherDropAModelNorBringADigestBack() {
         applyModels(TRIAGE);
-        assertThat(state.message().getLastRevokingRevision()).isZero();
+        assertThat(state.message().getLastRevokingRevision()).isEqualTo(2);
         assertThatThrownBy(() -> applyModels("")).hasMessageContainingAll("(triage)", "prune");
         applyModels(TRIAGE.replace("$A", "$B"));
         assertThat(state.message().getLastRevokingRevision()).isEqualTo(3);

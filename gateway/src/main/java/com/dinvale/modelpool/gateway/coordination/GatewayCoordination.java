@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.gateway.coordination;
 
+import java.util.concurrent.Executor;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
@@ -47,7 +50,9 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final GatewayCore<ByteBuf> core;
     private final RoutingBackend backend;
     private final NodeHello hello;
-    private final GatewayMesh mesh;
+    private final PolicyStore store;
+private final Executor loop;
+private final GatewayMesh mesh;
     private final GatewayCoordinator coordinator;
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
@@ -64,7 +69,9 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             RoutingOptions options) {
         grpcPorts.put(settings.id(), grpcPort);
         mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
-        String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
+        loop = transport.getLoop();
+store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
+String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         hello = NodeHello.newBuilder()
                 .setNodeId(settings.id())
                 .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
@@ -77,8 +84,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         core = new GatewayCore<>(
                 options,
                 linkAddress,
-                hello.getIncarnation(),
-                transport.getLoop(),
+                hello.getIncarnation(), store.getInitialPolicy(), transport.getLoop(),
                 new SplittableRandom(),
                 new CoreHost());
         coordinator = core.getCoordinator();
@@ -110,8 +116,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setDegraded(core.isDegraded());
         for (GatewayMember member : policy.getGatewaysList()) {
             int port = grpcPorts.getOrDefault(member.getId(), 0);
-            String host = Address.parseAddress(member.getLinkAddress()).host();
-            directory.putGrpcAddresses(member.getId(), port == 0 ? "" : new Address(host, port).toString());
+            String address = member.getLinkAddress();
+            directory.putGrpcAddresses(member.getId(), port == 0 || !Address.isValid(address) ? "" : new Address(Address.parseAddress(address).host(), port).toString());
         }
         return directory.build();
     }
@@ -123,6 +129,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     /** Refuses further requests, and hands this gateway's quota shares to the others. */
     public void startDrain() {
         core.startDrain();
+    }
+
+    /** Runs {@code callback} once this drained gateway is removed from the policy, or that cannot be expected. */
+    public void leavePool(Runnable callback) {
+        coordinator.leavePool(callback);
     }
 
     @Override
@@ -171,6 +182,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         core.close();
         leaderLink.close();
         mesh.close();
+store.close();
     }
 
     private void onPeerMessage(PeerMessage message) {
@@ -211,12 +223,25 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
         @Override
         public void onPolicy(PolicySnapshot policy, List<GatewayMember> peers) {
-            mesh.setPeers(peers);
+            mesh.setPeers(peers.stream().filter(peer -> Address.isValid(peer.getLinkAddress())).toList());
+        }
+
+        @Override
+        public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+            store.storePolicy(policy, resumable, () -> loop.execute(onStored));
         }
 
         @Override
         public void onWorkerDirectory(WorkerDirectory changes) {
-            backend.applyDirectory(changes);
+            WorkerDirectory.Builder dialable = changes.toBuilder().clearAdded();
+            for (WorkerAddress worker : changes.getAddedList()) {
+                if (Address.isValid(worker.getLinkAddress())) {
+                    dialable.addAdded(worker);
+                } else {
+                    LOG.warn("{} has the invalid address '{}'", worker.getWorkerId(), worker.getLinkAddress());
+                }
+            }
+            backend.applyDirectory(dialable.build());
         }
 
         @Override
@@ -244,7 +269,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         public NodeHello createHello() {
             return hello.toBuilder()
                     .setClusterId(getPolicy().getPolicy().getClusterId())
-                    .setCaughtUp(coordinator.isCaughtUp())
+                    .setCaughtUp(coordinator.isCaughtUp()).setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
                     .build();
         }
 
@@ -255,7 +280,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
         @Override
         public Policy getWholePolicy() {
-            return getPolicy().getPolicy();
+return coordinator.getNewestPolicy();
         }
 
         @Override

@@ -1,0 +1,97 @@
+package com.dinvale.modelpool.core.lease;
+
+import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
+
+/**
+ * A gateway's policy, in memory and on disk. It only moves forward in one history, also across a restart. The policy from
+ * the disk is not applied at the start, so that a restarted gateway can still join the leader of another cluster.
+ */
+final class GatewayPolicy {
+    private final GatewayCoordinator.Host host;
+    private final Runnable onStored;
+
+    private Policy newest;
+    private PolicyVersion version = PolicyVersion.getDefaultInstance();
+    private PolicySnapshot applied = PolicySnapshot.NONE;
+    private PolicySnapshot previous = PolicySnapshot.NONE;
+    private long storedRevision;
+    private boolean resumable;
+    private boolean storing;
+    private boolean changedSinceStore;
+
+    GatewayPolicy(StoredPolicy stored, GatewayCoordinator.Host host, Runnable onStored) {
+        this.host = host;
+        this.onStored = onStored;
+        newest = stored.policy();
+        resumable = stored.resumable();
+    }
+
+    PolicySnapshot getApplied() {
+        return applied;
+    }
+
+    PolicyVersion getAppliedVersion() {
+        return version;
+    }
+
+    /** Returns the applied policy, or without one the policy from the disk. */
+    Policy getNewest() {
+        return newest;
+    }
+
+    /** Returns the newest applied revision that this gateway may confirm to the leader. */
+    long getStoredRevision() {
+        return storedRevision;
+    }
+
+    PolicyUpdate createUpdate(long baseRevision) {
+        return applied.createUpdate(baseRevision == previous.getRevision() ? previous : PolicySnapshot.NONE);
+    }
+
+    /** Applies and stores {@code update}, and returns true, if it continues the history of {@link #getNewest}. */
+    boolean applyUpdate(PolicyUpdate update) {
+        PolicySnapshot next = applied.applyUpdate(update);
+        boolean sameCluster = next.getPolicy().getClusterId().equals(newest.getClusterId());
+        if (next.getRevision() == applied.getRevision()
+                || (sameCluster
+                        && !PolicyLineage.includesVersion(next.getPolicy(), PolicyLineage.getVersion(newest)))) {
+            return false;
+        }
+        resumable &= sameCluster;
+        previous = applied;
+        applied = next;
+        newest = next.getPolicy();
+        version = PolicyLineage.getVersion(newest);
+        storePolicy();
+        return true;
+    }
+
+    /** Records that the applied policy has every fenced revision that an earlier incarnation helped to fence. */
+    void markResumable() {
+        if (!resumable) {
+            resumable = true;
+            storePolicy();
+        }
+    }
+
+    private void storePolicy() {
+        changedSinceStore = storing;
+        if (storing) {
+            return;
+        }
+        storing = true;
+        long revision = newest.getRevision();
+        host.storePolicy(newest, resumable, () -> {
+            storing = false;
+            storedRevision = revision;
+            if (changedSinceStore) {
+                storePolicy();
+            }
+            onStored.run();
+        });
+    }
+}

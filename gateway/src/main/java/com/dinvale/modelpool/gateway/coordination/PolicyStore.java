@@ -1,0 +1,155 @@
+package com.dinvale.modelpool.gateway.coordination;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.StateFiles;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.core.lease.StoredPolicy;
+import com.google.protobuf.Int64Value;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's policy on its disk, which a thread of its own writes. The file {@code resumable} names the inode of a
+ * resumable {@code policy}, so a copy of either file, such as one from a backup, is not resumable.
+ */
+final class PolicyStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PolicyStore.class);
+    private static final long RETRY_SECONDS = 1;
+
+    private final Path directory;
+    private final Path policyFile;
+    private final Path resumableFile;
+    private final StoredPolicy initialPolicy;
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("policy-store").daemon().factory());
+    private @Nullable FileChannel lockChannel;
+
+    // Confined to the writer.
+    private @Nullable Future<?> retry;
+    private boolean failing;
+
+    /** Throws if another process uses {@code directory}. Without a usable disk, the gateway still serves. */
+    PolicyStore(Path directory) {
+        this.directory = directory;
+        policyFile = directory.resolve("policy");
+        resumableFile = directory.resolve("resumable");
+        initialPolicy = readPolicy(lockDirectory());
+    }
+
+    StoredPolicy getInitialPolicy() {
+        return initialPolicy;
+    }
+
+    /** Returns the storage id. */
+    private long lockDirectory() {
+        Path lockFile = directory.resolve("lock");
+        try {
+            Files.createDirectories(directory);
+            lockChannel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (lockChannel.tryLock() == null) {
+                throw new OperationFailedException("another gateway process uses " + directory + "; give each its own --id");
+            }
+            StateFiles.syncPath(directory.resolve(".."));
+            return computeFileId(lockFile);
+        } catch (IOException e) {
+            LOG.error("cannot use {}; check --data-dir: {}", directory, e.toString());
+            return 0;
+        }
+    }
+
+    private StoredPolicy readPolicy(long storageId) {
+        Policy policy = Policy.getDefaultInstance();
+        try {
+            policy = StateFiles.readMessage(policyFile, Policy.parser());
+            long resumableId = StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
+            return new StoredPolicy(storageId, policy, storageId != 0 && resumableId == computeFileId(policyFile));
+        } catch (IOException e) {
+            if (!(e instanceof NoSuchFileException)) {
+                LOG.warn("cannot read the stored policy in {}: {}", directory, e.toString());
+            }
+            return new StoredPolicy(storageId, policy, false);
+        }
+    }
+
+    private static long computeFileId(Path file) throws IOException {
+        String identity = Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime");
+        return ByteBuffer.wrap(Digests.createSha256().digest(identity.getBytes(UTF_8))).getLong();
+    }
+
+    /**
+     * Writes {@code policy}, and then runs {@code onStored} on the writer's thread. A full disk must not block a revocation,
+     * so {@code onStored} also runs if the write fails and the earlier policy is not resumable any more.
+     */
+    void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+        writer.execute(() -> writeUntilStored(policy, resumable, onStored));
+    }
+
+    private void writeUntilStored(Policy policy, boolean resumable, Runnable onStored) {
+        if (retry != null) {
+            retry.cancel(false);
+        }
+        failing = !tryWrite(policy, resumable);
+        boolean confirmable = !failing || tryInvalidate();
+        if (failing) {
+            Runnable remaining = confirmable ? () -> {} : onStored;
+            retry = writer.schedule(() -> writeUntilStored(policy, resumable, remaining), RETRY_SECONDS, TimeUnit.SECONDS);
+        }
+        if (confirmable) {
+            onStored.run();
+        }
+    }
+
+    private boolean tryWrite(Policy policy, boolean resumable) {
+        try {
+            StateFiles.writeMessage(policyFile, policy);
+            if (resumable) {
+                StateFiles.writeMessage(resumableFile, Int64Value.of(computeFileId(policyFile)));
+            }
+            return true;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.error("cannot store revision {} in {}, so a restart would lose it: {}", policy.getRevision(), directory, e.toString());
+            }
+            return false;
+        }
+    }
+
+    private boolean tryInvalidate() {
+        try {
+            if (Files.deleteIfExists(resumableFile)) {
+                StateFiles.syncPath(directory);
+            }
+            return true;
+        } catch (IOException e) {
+            // A directory that was unusable and without a policy at the start has nothing to resume from.
+            return initialPolicy.equals(StoredPolicy.createEmpty(0)) && !Files.exists(resumableFile);
+        }
+    }
+
+    @Override
+    public void close() {
+        writer.shutdownNow();
+        try {
+            if (lockChannel != null) {
+                lockChannel.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot unlock {}: {}", directory, e.toString());
+        }
+    }
+}
