@@ -38,6 +38,8 @@ final class RelayedCall implements ReplyListener {
     static final AsciiString GRPC_INFER_PATH = AsciiString.cached("/inference.GRPCInferenceService/ModelInfer");
     private static final AsciiString GRPC_LIVE_PATH = AsciiString.cached("/inference.GRPCInferenceService/ServerLive");
     private static final AsciiString GRPC_ENCODING = AsciiString.cached("grpc-encoding");
+    private static final AsciiString JSON_LENGTH = AsciiString.cached("inference-header-content-length");
+    private static final Pattern ZERO = Pattern.compile("\\+?0+");
     private static final Pattern REST_INFER_PATH =
             Pattern.compile("/v2/models/([^/?]+)(?:/versions/[^/?]*)?/infer/?(?:\\?.*)?");
 
@@ -175,7 +177,7 @@ final class RelayedCall implements ReplyListener {
         endUpload();
         if (grpcInference && received.numComponents() > 1) {
             head.readGrpc(received, headers.get(GRPC_ENCODING));
-        } else if (!grpc && !head.modelName.isEmpty()) {
+        } else if (!grpc && !head.modelName.isEmpty() && hasJsonPart()) {
             head.readJson(received, headers.get(HttpHeaderNames.CONTENT_ENCODING));
         }
         GatewayRequest request = new GatewayRequest(
@@ -187,6 +189,12 @@ final class RelayedCall implements ReplyListener {
                 arrivalNanos,
                 Math.min(headerTimeoutNanos, head.timeoutNanos));
         cancelAction = router.startCall(request, this);
+    }
+
+    /** Without a JSON part, the body is a tensor. A JSON part ends with its object, or the gateway refuses it. */
+    private boolean hasJsonPart() {
+        CharSequence jsonLength = headers.get(JSON_LENGTH);
+        return jsonLength == null || !ZERO.matcher(jsonLength).matches();
     }
 
     /** Refuses the call at its deadline. The body may yet name a shorter one, so the checks recur at growing intervals. */

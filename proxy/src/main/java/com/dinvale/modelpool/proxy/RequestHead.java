@@ -99,28 +99,33 @@ final class RequestHead {
     /** {@code body} starts with the JSON of a REST request. */
     void readJson(ByteBuf body, @Nullable CharSequence encoding) {
         ByteBuf start = body.slice(0, Math.min(body.readableBytes(), MAX_JSON_BYTES));
-        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), openBody(start, encoding))) {
-            if (findMember(parser, parser.nextToken(), "parameters")
-                    && findMember(parser, parser.currentToken(), "timeout")
-                    && parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
-                setTimeoutMicros(parser.getLongValue());
+        // A factory keeps the keys that its parsers have read, so each parser gets a copy without any.
+        try (JsonParser parser = JSON.copy().createParser(ObjectReadContext.empty(), openBody(start, encoding))) {
+            boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+            while (isObject && parser.nextToken() == JsonToken.PROPERTY_NAME) {
+                if (parser.nextToken() == JsonToken.START_OBJECT
+                        && parser.currentName().equals("parameters")) {
+                    readParameters(parser);
+                } else {
+                    parser.skipChildren();
+                }
             }
         } catch (IOException | JacksonException e) {
             // What precedes the error counts.
         }
     }
 
-    /** Advances from the start of an object to the value of its member {@code name}. */
-    private static boolean findMember(JsonParser parser, @Nullable JsonToken start, String name) {
-        while (start == JsonToken.START_OBJECT && parser.nextToken() == JsonToken.PROPERTY_NAME) {
-            boolean found = parser.currentName().equals(name);
-            parser.nextToken();
-            if (found) {
-                return true;
+    /** As at a gateway, the last {@code timeout} counts. */
+    private void readParameters(JsonParser parser) {
+        for (String key = parser.nextName(); key != null; ) {
+            boolean isTimeout = parser.nextToken() == JsonToken.VALUE_NUMBER_INT && key.equals("timeout");
+            long timeoutMicros = isTimeout ? parser.getLongValue() : 0;
+            // Only the next token shows that the end of the input has not cut off digits.
+            key = parser.skipChildren().nextName();
+            if (isTimeout) {
+                setTimeoutMicros(timeoutMicros);
             }
-            parser.skipChildren();
         }
-        return false;
     }
 
     private void setTimeoutMicros(long timeoutMicros) {

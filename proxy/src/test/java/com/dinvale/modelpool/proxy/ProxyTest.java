@@ -581,4 +581,14 @@ class ProxyTest {
         }
         assertThat(first.arrivals).isEmpty();
     }
+
+    @Test
+    void takesNoTimeoutFromARawTensor() {
+        startProxy(first);
+        String tensor = "{\"parameters\": {\"timeout\": 1}}";
+        assertThat(sendRequest(createInference("bulk", tensor).header("Inference-Header-Content-Length", "0"))
+                        .join()
+                        .body())
+                .isEqualTo(tensor);
+    }
 }

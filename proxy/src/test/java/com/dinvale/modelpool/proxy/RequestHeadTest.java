@@ -12,11 +12,13 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,5 +85,32 @@ class RequestHeadTest {
         new RequestHead().readGrpc(body, "deflate");
         new RequestHead().readJson(body, compressed ? "gzip" : null);
         assertThat(body.readableBytes()).isEqualTo(RequestHead.GRPC_PREFIX_BYTES + bytes.length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"parameters\": {\"timeout\": 30",
+                "{\"parameters\": {\"timeout\": 30, \"timeout\": 0}}",
+                "{\"parameters\": {\"timeout\": 30}, \"parameters\": {\"timeout\": 0}}"
+            })
+    void takesNoTimeoutThatIsTruncatedOrReplaced(String json) {
+        RequestHead head = new RequestHead();
+        head.readJson(Unpooled.wrappedBuffer(json.getBytes(UTF_8)), null);
+        assertThat(head.timeoutNanos).isEqualTo(GatewayRequest.NO_TIMEOUT);
+    }
+
+    @Test
+    void keepsNoKeysOfEarlierRequests() {
+        System.gc();
+        long startBytes =
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+        for (int index = 0; index < 400; index++) {
+            String json = "{\"" + "k".repeat(49_000) + index + "\": 1}";
+            new RequestHead().readJson(Unpooled.wrappedBuffer(json.getBytes(UTF_8)), null);
+        }
+        System.gc();
+        assertThat(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() - startBytes)
+                .isLessThan(16 << 20);
     }
 }
