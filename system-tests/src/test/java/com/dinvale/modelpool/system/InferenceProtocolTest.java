@@ -185,6 +185,9 @@ class InferenceProtocolTest {
         assertThat(cluster.runCommand("infer", "served", "-f", requestFile.toString())
                         .requireSuccess())
                 .contains(expected);
+        Files.writeString(requestFile, "{\"parameters\": {\"timeout\": 1}, " + JSON_BODY.substring(1));
+        assertThat(cluster.runCommand("infer", "served", "-f", requestFile.toString()))
+                .matches(result -> result.exitStatus() == 1 && result.errors().contains("DEADLINE"));
         assertThat(cluster.runCommand("infer", "unapproved", "--text", ""))
                 .matches(result -> result.exitStatus() == 1 && result.errors().contains("NO_CAPACITY"));
         assertThat(cluster.runCommand("infer", "absent", "--text", ""))

@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -72,8 +73,11 @@ public final class InferCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY);
-        InferenceRequest request =
-                InferenceRequest.create(model, readInputs(codec), timeout).withVersion(digest);
+        List<Tensor> inputs = readInputs(codec);
+        Duration shortestTimeout = Collections.min(List.of(timeout, Duration.ofNanos(codec.getTimeoutNanos())));
+        InferenceRequest request = InferenceRequest.create(model, inputs, shortestTimeout)
+                .withVersion(digest)
+                .withId(codec.getRequestId());
         try (ModelPoolClient client = gateways.createClientBuilder().build()) {
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
