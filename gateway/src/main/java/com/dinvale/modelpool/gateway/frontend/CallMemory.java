@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
+import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
@@ -19,15 +20,20 @@ final class CallMemory {
 
     private final ClientConnection connection;
     private final FrontendState state;
+    private final RequestCodec codec;
+    private final int overheadBytes;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
     private ModelAccount account;
     private boolean critical;
     private long reservedBytes;
+    private long bufferBytes;
     private boolean stepSubmitted;
     /** Read by a codec thread, which then skips its step. */
     private volatile boolean released;
 
-    CallMemory(ClientConnection connection) {
+    CallMemory(ClientConnection connection, RequestCodec codec, RequestHeaders headers) {
+        this.codec = codec;
+        overheadBytes = CALL_OVERHEAD_BYTES + headers.countTextBytes();
         this.connection = connection;
         state = connection.state;
         account = state.getAccount(null);
@@ -94,14 +100,18 @@ final class CallMemory {
 
     /** Returns the {@code byteCount} of the current reservation. */
     long getReservedBytes() {
-        return reservedBytes - CALL_OVERHEAD_BYTES;
+        return bufferBytes;
     }
 
-    /** Sets the reservation to {@code byteCount}; returns false if that does not fit. */
+    /** Sets the reservation to {@code byteCount} and the call's objects and texts; returns false if that does not fit. */
     boolean tryReserve(long byteCount) {
-        long requiredBytes = byteCount + CALL_OVERHEAD_BYTES;
-        if (requiredBytes == reservedBytes
-                || (requiredBytes < reservedBytes && reservedBytes <= BufferBudget.MAX_SMALL_CALL_BYTES)) {
+        bufferBytes = byteCount;
+        long requiredBytes = byteCount + overheadBytes + codec.getRetainedBytes();
+        // A reservation that shrinks a little within its pool stays, because a new one may not fit.
+        if (requiredBytes <= reservedBytes
+                && reservedBytes - requiredBytes <= BufferBudget.MAX_SMALL_CALL_BYTES
+                && (requiredBytes > BufferBudget.MAX_SMALL_CALL_BYTES)
+                        == (reservedBytes > BufferBudget.MAX_SMALL_CALL_BYTES)) {
             return true;
         }
         releaseReservation();
@@ -132,6 +142,7 @@ final class CallMemory {
             released = true;
         } else {
             takeBuffer().release();
+            codec.release();
             releaseReservation();
         }
     }

@@ -85,7 +85,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         this.headers = headers;
         arrivalNanos = connection.getNanos();
         body = new RequestBody(getAllocator(), arrivalNanos);
-        memory = new CallMemory(connection);
+        memory = new CallMemory(connection, codec, headers);
         state.openCallCount.incrementAndGet();
     }
 
@@ -385,7 +385,11 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private void finishStep(@Nullable Throwable error) {
         if (checkStep(error)) {
             switch (step) {
-                case INFLATE -> readHead();
+                case INFLATE -> {
+                    if (reserveOrRefuse(memory.getBuffer().capacity())) {
+                        readHead();
+                    }
+                }
                 case READ_HEAD -> onHeadRead();
                 case DECODE_INPUTS -> submitInputs();
                 case ENCODE_REPLY -> writeReply();

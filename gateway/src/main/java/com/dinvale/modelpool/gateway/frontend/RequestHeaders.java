@@ -58,6 +58,14 @@ record RequestHeaders(
                 readTraceHeader(traceState));
     }
 
+    int countTextBytes() {
+        return countBytes(clientKey) + countBytes(traceParent) + countBytes(traceState);
+    }
+
+    private static int countBytes(@Nullable String value) {
+        return value == null ? 0 : value.length();
+    }
+
     private static @Nullable String readTraceHeader(@Nullable CharSequence value) {
         return value == null || value.length() > MAX_TRACE_HEADER_LENGTH ? null : value.toString();
     }

@@ -51,16 +51,27 @@ final class Elements {
 
     /** Writes an FP16, BF16 or FP32, rounded to the nearest even value, and returns that value. */
     static float writeFloat(DataType dataType, float value, ByteBuf target) {
-        int bits = Float.floatToIntBits(value);
         if (dataType == DataType.FP32) {
-            target.writeIntLE(bits);
+            target.writeIntLE(Float.floatToIntBits(value));
             return value;
         }
-        short half = dataType == DataType.FP16
-                ? Float.floatToFloat16(value)
-                : (short) ((bits + 0x7fff + ((bits >>> 16) & 1)) >>> 16);
+        short half = roundToHalf(dataType, value);
         target.writeShortLE(half);
         return widenHalf(dataType, half);
+    }
+
+    private static short roundToHalf(DataType dataType, float value) {
+        int bits = Float.floatToIntBits(value);
+        return dataType == DataType.FP16
+                ? Float.floatToFloat16(value)
+                : (short) ((bits + 0x7fff + ((bits >>> 16) & 1)) >>> 16);
+    }
+
+    /** Whether {@code value} is halfway between two FP16 or BF16 values. Its last bit is then 0, unlike its neighbours'. */
+    static boolean isMidpoint(DataType dataType, float value) {
+        return (Float.floatToIntBits(value) & 1) == 0
+                && widenHalf(dataType, roundToHalf(dataType, Math.nextDown(value)))
+                        < widenHalf(dataType, roundToHalf(dataType, Math.nextUp(value)));
     }
 
     /** Reads an FP16, BF16 or FP32. */

@@ -71,6 +71,9 @@ public final class GrpcCodec extends RequestCodec {
     public void readHead(ByteBuf body) {
         ProtoReader request = new ProtoReader(body, 0, body.writerIndex());
         long convertedBytes = 0;
+        // Only the last value of a repeated field is decoded, because this runs on an event loop.
+        ProtoReader name = new ProtoReader(body, 0, 0);
+        ProtoReader version = name;
         for (int fieldCount = 1; request.readField(); fieldCount++) {
             if (fieldCount > MAX_FIELD_COUNT) {
                 throw new TooLargeException("the request has more than " + MAX_FIELD_COUNT + " fields");
@@ -80,8 +83,8 @@ public final class GrpcCodec extends RequestCodec {
             }
             needsLongConversion = convertedBytes > Limits.INLINE_BYTES;
             switch (request.getFieldNumber()) {
-                case ModelInferRequest.MODEL_NAME_FIELD_NUMBER -> modelName = request.getText("model_name");
-                case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> modelVersion = request.getText("model_version");
+                case ModelInferRequest.MODEL_NAME_FIELD_NUMBER -> name = request.getMessage();
+                case ModelInferRequest.MODEL_VERSION_FIELD_NUMBER -> version = request.getMessage();
                 case ModelInferRequest.PARAMETERS_FIELD_NUMBER -> {
                     if (request.getValueLength() <= MAX_TIMEOUT_ENTRY_BYTES) {
                         readTimeout(new Parameter(request.getMessage()));
@@ -98,6 +101,8 @@ public final class GrpcCodec extends RequestCodec {
                 default -> {}
             }
         }
+        modelName = name.readText("model_name");
+        modelVersion = version.readText("model_version");
     }
 
     /** An entry of a map of parameters. */

@@ -7,18 +7,18 @@ import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validates input tensors and assembles their {@link TensorBatch}. Large contents are shared, not copied. */
 final class InputBatch implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Entry(String name, byte[] header, ByteBuf source, int index, int length) {}
+    private record Entry(byte[] header, ByteBuf source, int index, int length) {}
 
     private final ByteBufAllocator allocator;
     private final int bodyBytes;
-    private final List<Entry> entries = new ArrayList<>(1);
+    private final Map<String, Entry> entries = new LinkedHashMap<>(2);
     private @Nullable ByteBuf converted;
     private long batchBytes = Integer.BYTES;
 
@@ -53,13 +53,10 @@ final class InputBatch implements AutoCloseable {
 
     void addRaw(String name, DataType dataType, long[] shape, ByteBuf source, int index, int length) {
         Tensor.checkContents(name, dataType, shape, length, offset -> source.getIntLE(index + offset));
-        for (Entry entry : entries) {
-            if (entry.name().equals(name)) {
-                throw new InvalidInputException("input '" + name + "' appears twice");
-            }
-        }
         byte[] header = TensorBatch.encodeHeader(name, dataType, shape, length);
-        entries.add(new Entry(name, header, source, index, length));
+        if (entries.put(name, new Entry(header, source, index, length)) != null) {
+            throw new InvalidInputException("input '" + name + "' appears twice");
+        }
         batchBytes += header.length + length;
         checkSize(batchBytes);
     }
@@ -70,7 +67,7 @@ final class InputBatch implements AutoCloseable {
             // One heap component would make the TLS handler copy the whole batch to direct memory.
             CompositeByteBuf batch = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
             batch.addComponent(true, allocator.directBuffer(Integer.BYTES).writeIntLE(entries.size()));
-            for (Entry entry : entries) {
+            for (Entry entry : entries.values()) {
                 batch.addComponents(
                         true,
                         copyToDirectBuffer(entry.header()),
@@ -80,7 +77,7 @@ final class InputBatch implements AutoCloseable {
         }
         ByteBuf batch =
                 allocator.directBuffer((int) batchBytes + outputNames.length).writeIntLE(entries.size());
-        for (Entry entry : entries) {
+        for (Entry entry : entries.values()) {
             batch.writeBytes(entry.header()).writeBytes(entry.source(), entry.index(), entry.length());
         }
         return batch.writeBytes(outputNames);

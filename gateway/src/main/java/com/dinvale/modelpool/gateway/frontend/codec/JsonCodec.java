@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.TensorSpec;
@@ -12,9 +14,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -39,18 +40,31 @@ public final class JsonCodec extends RequestCodec {
     /** Stands for a body without the header {@code Inference-Header-Content-Length}. */
     public static final int WHOLE_BODY = -1;
 
-    /** Bounds the heap that one token takes. */
+    /** Applies to an element of a {@code BYTES} tensor. */
     static final int MAX_STRING_LENGTH = 16 << 20;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(MAX_STRING_LENGTH)
-                    .maxNameLength(Limits.MAX_TEXT_BYTES)
-                    .build())
-            .build();
+    /** Approximates the objects that describe one tensor, without its name and shape. */
+    private static final int TENSOR_OVERHEAD_BYTES = 128;
+
+    /** Larger descriptions of tensors are not kept on the heap during admission, but read again. */
+    private static final int MAX_KEPT_HEAD_BYTES = 8 << 10;
+
+    private static final JsonFactory FACTORY = createFactory(MAX_STRING_LENGTH);
+
+    /** The first pass skips long strings, so its limit bounds the heap that any other token takes. */
+    private static final JsonFactory HEAD_FACTORY = createFactory(64 << 10);
+
+    private static JsonFactory createFactory(int maxStringLength) {
+        return JsonFactory.builder()
+                .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxStringLength(maxStringLength)
+                        .maxNameLength(Limits.MAX_TEXT_BYTES)
+                        .build())
+                .build();
+    }
 
     private static final class Input {
         String name = "";
@@ -71,8 +85,17 @@ public final class JsonCodec extends RequestCodec {
     }
 
     private final int requestJsonBytes;
-    private final List<Input> inputs = new ArrayList<>(1);
-    private final Map<String, Boolean> binaryByOutput = new HashMap<>();
+    private List<Input> inputs = new ArrayList<>(1);
+
+    /** By index in the result: the outputs that have the parameter {@code binary_data}, and its values. */
+    private final BitSet flaggedOutputs = new BitSet(0);
+
+    private final BitSet binaryOutputs = new BitSet(0);
+
+    /** The heap that {@link #inputs} and {@link #requestedOutputs} take. */
+    private long tensorHeadBytes;
+
+    private boolean tensorHeadsDiscarded;
     private boolean binaryByDefault;
     private int resultJsonBytes = WHOLE_BODY;
 
@@ -108,7 +131,7 @@ public final class JsonCodec extends RequestCodec {
                     + ", but the body has " + body.readableBytes() + " bytes");
         }
         if (requestJsonBytes != 0) {
-            parseObject(body, this::readRequest);
+            parseObject(HEAD_FACTORY, body, this::readRequest);
         }
         needsLongConversion = requestJsonBytes == 0 || !isHeadSmall(body.readableBytes());
         for (Input input : inputs) {
@@ -116,6 +139,26 @@ public final class JsonCodec extends RequestCodec {
                 countBytesElements(input.shape);
             }
         }
+        if (tensorHeadBytes > MAX_KEPT_HEAD_BYTES) {
+            discardTensorHeads();
+        }
+    }
+
+    @Override
+    void discardTensorHeads() {
+        super.discardTensorHeads();
+        inputs = new ArrayList<>(0);
+        tensorHeadBytes = 0;
+        tensorHeadsDiscarded = true;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return super.getRetainedBytes() + tensorHeadBytes;
+    }
+
+    private void countTensorHead(String name, int rank) {
+        tensorHeadBytes += TENSOR_OVERHEAD_BYTES + (long) Character.BYTES * name.length() + (long) Long.BYTES * rank;
     }
 
     /** The signature describes the only input of a body without a JSON part. */
@@ -124,9 +167,10 @@ public final class JsonCodec extends RequestCodec {
         return requestJsonBytes == 0;
     }
 
-    private void parseObject(ByteBuf body, Consumer<JsonParser> reader) {
+    private void parseObject(JsonFactory factory, ByteBuf body, Consumer<JsonParser> reader) {
         InputStream json = new ByteBufInputStream(body.slice(0, getJsonBytes(body.readableBytes())));
-        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
+        // A factory keeps the keys that its parsers have read, so each parser gets a copy without any.
+        try (JsonParser parser = new BoundedJsonParser(factory.copy().createParser(ObjectReadContext.empty(), json))) {
             parser.nextToken();
             checkToken(parser, JsonToken.START_OBJECT, "the body must be a JSON object");
             reader.accept(parser);
@@ -157,11 +201,15 @@ public final class JsonCodec extends RequestCodec {
     }
 
     private static String readText(JsonParser parser, String key) {
-        if (parser.currentToken() != JsonToken.VALUE_STRING || parser.getStringLength() > Limits.MAX_TEXT_BYTES) {
-            throw new InvalidInputException(
-                    "'" + key + "' must be a string of at most " + Limits.MAX_TEXT_BYTES + " characters");
+        String text = parser.currentToken() == JsonToken.VALUE_STRING
+                ? BoundedJsonParser.readShortText(parser, Limits.MAX_TEXT_BYTES)
+                : null;
+        // Encoding replaces an unpaired surrogate.
+        if (text == null || !text.equals(new String(text.getBytes(UTF_8), UTF_8))) {
+            throw new InvalidInputException("'" + key + "' must be a string of at most " + Limits.MAX_TEXT_BYTES
+                    + " characters, without an unpaired surrogate");
         }
-        return parser.getString();
+        return text;
     }
 
     private static long readSize(JsonParser parser, String key) {
@@ -225,19 +273,20 @@ public final class JsonCodec extends RequestCodec {
     }
 
     private static void skipParameter(JsonParser parser, String key) {
-        boolean unset = switch (parser.currentToken()) {
-            case VALUE_FALSE -> true;
-            case VALUE_NUMBER_INT -> parser.getString().equals("0");
-            case VALUE_STRING -> parser.getStringLength() == 0;
-            default -> false;
-        };
+        boolean unset = !UNSUPPORTED_PARAMETERS.contains(key)
+                || switch (parser.currentToken()) {
+                    case VALUE_FALSE -> true;
+                    case VALUE_NUMBER_INT -> parser.getString().equals("0");
+                    case VALUE_STRING -> BoundedJsonParser.readShortText(parser, 0) != null;
+                    default -> false;
+                };
         if (!unset) {
             checkParameter(key);
         }
         parser.skipChildren();
     }
 
-    private static Input readInput(JsonParser parser) {
+    private Input readInput(JsonParser parser) {
         checkToken(parser, JsonToken.START_OBJECT, "each entry of 'inputs' must be an object");
         Input input = new Input();
         for (String key = readKey(parser); key != null; key = readKey(parser)) {
@@ -264,6 +313,7 @@ public final class JsonCodec extends RequestCodec {
                 default -> parser.skipChildren();
             }
         }
+        countTensorHead(input.name, input.shape == null ? 0 : input.shape.length);
         return input;
     }
 
@@ -282,9 +332,11 @@ public final class JsonCodec extends RequestCodec {
                 default -> parser.skipChildren();
             }
         }
-        addRequestedOutput(name);
+        int index = addRequestedOutput(name);
+        countTensorHead(name, 0);
         if (!binaryFlags.isEmpty()) {
-            binaryByOutput.put(name, binaryFlags.getFirst());
+            flaggedOutputs.set(index);
+            binaryOutputs.set(index, binaryFlags.getFirst());
         }
     }
 
@@ -294,6 +346,9 @@ public final class JsonCodec extends RequestCodec {
             readRawBody(body, batch);
             return;
         }
+        if (tensorHeadsDiscarded) {
+            parseObject(HEAD_FACTORY, body, this::readRequest);
+        }
         boolean needsConversion = false;
         for (Input input : inputs) {
             if (input.dataType == DataType.BYTES) {
@@ -302,7 +357,7 @@ public final class JsonCodec extends RequestCodec {
             needsConversion |= input.hasData && input.plainBytes < 0;
         }
         if (needsConversion) {
-            parseObject(body, parser -> convertData(parser, body, batch));
+            parseObject(FACTORY, body, parser -> convertData(parser, body, batch));
         }
         int binaryIndex = getJsonBytes(body.readableBytes());
         for (Input input : inputs) {
@@ -346,9 +401,12 @@ public final class JsonCodec extends RequestCodec {
             while (key.equals("inputs") && parser.nextToken() != JsonToken.END_ARRAY) {
                 Input input = inputs.get(inputIndex++);
                 for (String inputKey = readKey(parser); inputKey != null; inputKey = readKey(parser)) {
-                    if (inputKey.equals("data") && input.dataType != null && input.plainBytes < 0) {
+                    if (inputKey.equals("data")
+                            && input.dataType != null
+                            && input.shape != null
+                            && input.plainBytes < 0) {
                         input.convertedIndex = batch.getConversionBuffer().writerIndex();
-                        JsonElements.readArray(parser, body, input.name, input.dataType, batch);
+                        JsonElements.readArray(parser, body, input.name, input.dataType, input.shape, batch);
                         input.convertedBytes = batch.getConversionBuffer().writerIndex() - input.convertedIndex;
                     }
                     parser.skipChildren();
@@ -386,8 +444,8 @@ public final class JsonCodec extends RequestCodec {
         batch.addRaw(input.getName(), dataType, shape, body, 0, body.readableBytes());
     }
 
-    private boolean isBinary(Tensor output) {
-        return binaryByOutput.getOrDefault(output.getName(), binaryByDefault);
+    private boolean isBinary(int outputIndex) {
+        return flaggedOutputs.get(outputIndex) ? binaryOutputs.get(outputIndex) : binaryByDefault;
     }
 
     @Override
@@ -409,13 +467,14 @@ public final class JsonCodec extends RequestCodec {
                     .writeNumberProperty(RequestTrace.MODEL_MICROS, trace.modelMicros())
                     .writeEndObject();
             json.writeArrayPropertyStart("outputs");
-            for (Tensor output : outputs) {
+            for (int index = 0; index < outputs.size(); index++) {
+                Tensor output = outputs.get(index);
                 long[] shape = output.getShape();
                 json.writeStartObject()
                         .writeStringProperty("name", output.getName())
                         .writeStringProperty("datatype", output.getDataType().name());
                 json.writeName("shape").writeArray(shape, 0, shape.length);
-                if (isBinary(output)) {
+                if (isBinary(index)) {
                     json.writeObjectPropertyStart("parameters")
                             .writeNumberProperty("binary_data_size", output.getByteCount())
                             .writeEndObject();
@@ -427,10 +486,10 @@ public final class JsonCodec extends RequestCodec {
             json.writeEndArray().writeEndObject();
         }
         int jsonBytes = target.writerIndex() - startIndex;
-        for (Tensor output : outputs) {
-            if (isBinary(output)) {
+        for (int index = 0; index < outputs.size(); index++) {
+            if (isBinary(index)) {
                 resultJsonBytes = jsonBytes;
-                target.writeBytes(output.getData());
+                target.writeBytes(outputs.get(index).getData());
             }
         }
     }

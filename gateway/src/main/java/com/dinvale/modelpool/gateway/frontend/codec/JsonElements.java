@@ -6,13 +6,16 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import tools.jackson.core.JsonGenerator;
@@ -23,6 +26,9 @@ import tools.jackson.core.exc.JacksonIOException;
 /** The {@code data} array of a tensor. NaN and the infinities are written as strings, and read quoted or bare. */
 final class JsonElements {
     private static final long EVERY_BYTE = 0x0101010101010101L;
+
+    /** A longer text of a result is streamed, so that it is never on the heap. */
+    private static final int MAX_COPIED_TEXT_BYTES = 512 << 10;
 
     private JsonElements() {}
 
@@ -41,14 +47,17 @@ final class JsonElements {
     }
 
     /** Converts the flat or nested array at the parser's token in {@code body} into the conversion buffer of {@code batch}. */
-    static void readArray(JsonParser parser, ByteBuf body, String name, DataType dataType, InputBatch batch) {
-        for (int depth = 1; depth > 0; ) {
+    static void readArray(
+            JsonParser parser, ByteBuf body, String name, DataType dataType, long[] shape, InputBatch batch) {
+        for (ArrayNesting nesting = new ArrayNesting(name, shape); nesting.isOpen(); ) {
             JsonToken token = parser.nextToken();
             if (token == JsonToken.START_ARRAY) {
-                depth++;
+                nesting.startArray();
             } else if (token == JsonToken.END_ARRAY) {
-                depth--;
-            } else if (!readElement(parser, body, name, dataType, batch.getConversionBuffer())) {
+                nesting.endArray();
+            } else if (readElement(parser, body, name, dataType, batch.getConversionBuffer())) {
+                nesting.addElement();
+            } else {
                 throw new InvalidInputException(
                         "'data' of input '" + name + "' has an element that is not of datatype " + dataType
                                 + ", at offset " + parser.currentTokenLocation().getByteOffset());
@@ -104,6 +113,11 @@ final class JsonElements {
                 // Streams the text, so that a long one is never on the heap.
                 try (Writer writer = new OutputStreamWriter(new ByteBufOutputStream(target), UTF_8.newEncoder())) {
                     parser.readString(writer);
+                }
+                // The parser would replace an overlong encoding with the character's shortest one.
+                int encodedBytes = (int) parser.currentLocation().getByteOffset() - quoteIndex;
+                if (quoteIndex >= 0 && !ByteBufUtil.isText(body, quoteIndex, encodedBytes, UTF_8)) {
+                    throw new InvalidInputException("'data' of input '" + name + "' has a string that is not UTF-8");
                 }
             }
         } catch (IOException | JacksonIOException e) {
@@ -166,13 +180,13 @@ final class JsonElements {
     }
 
     private static boolean readFloatingPoint(JsonParser parser, String name, DataType dataType, ByteBuf target) {
+        boolean quoted = parser.currentToken() == JsonToken.VALUE_STRING;
+        String text = quoted ? BoundedJsonParser.readShortText(parser, "-Infinity".length()) : null;
         double value;
         if (parser.currentToken().isNumeric()) {
-            value = dataType == DataType.FP64 ? parser.getDoubleValue() : parser.getFloatValue();
-        } else if (parser.currentToken() == JsonToken.VALUE_STRING
-                && parser.getStringLength() <= "-Infinity".length()
-                && isNonFinite(parser.getString())) {
-            value = Double.parseDouble(parser.getString());
+            value = readNumber(parser, dataType);
+        } else if (text != null && isNonFinite(text)) {
+            value = Double.parseDouble(text);
         } else {
             return false;
         }
@@ -181,10 +195,24 @@ final class JsonElements {
         } else {
             value = Elements.writeFloat(dataType, (float) value, target);
         }
-        if (Double.isInfinite(value) && !isNonFinite(parser.getString())) {
+        if (Double.isInfinite(value) && !quoted && !isNonFinite(parser.getString())) {
             throw Elements.createRangeError(name, dataType, parser.getString());
         }
         return true;
+    }
+
+    /** Returns a value that rounds to the same {@code dataType} value as the number at the parser's token. */
+    private static double readNumber(JsonParser parser, DataType dataType) {
+        double value = dataType == DataType.FP64 ? parser.getDoubleValue() : parser.getFloatValue();
+        if (value == 0) {
+            // The parser reads -0 as an integer, which has no sign.
+            return parser.getStringCharacters()[parser.getStringOffset()] == '-' ? -0.0 : 0.0;
+        }
+        if (dataType.getElementBytes() == Short.BYTES && Elements.isMidpoint(dataType, (float) value)) {
+            int side = new BigDecimal(parser.getString()).compareTo(new BigDecimal(value));
+            return side == 0 ? value : Math.nextAfter((float) value, side * Double.POSITIVE_INFINITY);
+        }
+        return value;
     }
 
     private static boolean isNonFinite(String text) {
@@ -212,6 +240,10 @@ final class JsonElements {
             throw new InvalidInputException("output '" + name + "' has an element that is not UTF-8 text of at most "
                     + JsonCodec.MAX_STRING_LENGTH + " bytes; set the parameter 'binary_data_output'");
         }
-        generator.writeUTF8String(ByteBufUtil.getBytes(element), 0, element.readableBytes());
+        if (element.readableBytes() <= MAX_COPIED_TEXT_BYTES) {
+            generator.writeUTF8String(ByteBufUtil.getBytes(element), 0, element.readableBytes());
+        } else {
+            generator.writeString(new InputStreamReader(new ByteBufInputStream(element), UTF_8), -1);
+        }
     }
 }

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 
 /**
  * Iterates over the fields of a protobuf message in place. The generated parser would copy tensors to the heap before
@@ -116,11 +117,20 @@ final class ProtoReader {
     }
 
     String getText(String fieldName) {
-        checkWireType(WIRETYPE_LENGTH_DELIMITED);
-        if (getValueLength() > Limits.MAX_TEXT_BYTES) {
-            throw new InvalidInputException(
-                    "'" + fieldName + "' has " + getValueLength() + " bytes; the limit is " + Limits.MAX_TEXT_BYTES);
+        return getMessage().readText(fieldName);
+    }
+
+    /** Returns the remaining bytes as text. */
+    String readText(String fieldName) {
+        int byteCount = endIndex - index;
+        String text = byteCount <= ByteBufUtil.utf8MaxBytes(Limits.MAX_TEXT_BYTES)
+                        && ByteBufUtil.isText(buffer, index, byteCount, UTF_8)
+                ? buffer.toString(index, byteCount, UTF_8)
+                : null;
+        if (text == null || text.length() > Limits.MAX_TEXT_BYTES) {
+            throw new InvalidInputException("'" + fieldName + "' has " + byteCount
+                    + " bytes, and must be UTF-8 text of at most " + Limits.MAX_TEXT_BYTES + " characters");
         }
-        return buffer.toString(valueIndex, getValueLength(), UTF_8);
+        return text;
     }
 }

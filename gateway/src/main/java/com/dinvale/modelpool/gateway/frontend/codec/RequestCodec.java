@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -9,8 +11,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,7 @@ public abstract class RequestCodec {
     private static final int MAX_SHARED_ELEMENT_COUNT = 1024;
 
     /** Parameters of Triton's extensions that change a result, and that the pool does not implement. */
-    private static final Set<String> UNSUPPORTED_PARAMETERS = Set.of(
+    static final Set<String> UNSUPPORTED_PARAMETERS = Set.of(
             "classification",
             "sequence_id",
             "sequence_start",
@@ -37,6 +41,9 @@ public abstract class RequestCodec {
             "shared_memory_offset");
 
     private static final byte[] ALL_OUTPUTS = {};
+
+    /** Longer names of requested outputs wait in direct memory. */
+    private static final int MAX_HEAP_NAME_BYTES = 256;
 
     String modelName = "";
     String modelVersion = "";
@@ -51,7 +58,11 @@ public abstract class RequestCodec {
 
     private long bytesElementCount;
     private long timeoutNanos = Long.MAX_VALUE;
-    private @Nullable Set<String> requestedOutputs;
+    /** The index of each requested output, until the inputs are decoded. */
+    @Nullable
+    Map<String, Integer> requestedOutputs;
+    /** The names of the requested outputs from then on, as in a {@link TensorBatch}. */
+    private ByteBuf outputNames = Unpooled.EMPTY_BUFFER;
 
     /** Takes the model's name and version from the first bytes of a body, if they are there and not known yet. */
     public void peekHead(ByteBuf prefix) {}
@@ -89,12 +100,29 @@ public abstract class RequestCodec {
     public final ByteBuf decodeInputs(ByteBuf body, ByteBufAllocator allocator) {
         try (InputBatch batch = new InputBatch(allocator, body.readableBytes())) {
             readInputs(body, batch);
-            return batch.assemble(
-                    requestedOutputs == null ? ALL_OUTPUTS : TensorBatch.encodeOutputNames(requestedOutputs));
+            byte[] names =
+                    requestedOutputs == null ? ALL_OUTPUTS : TensorBatch.encodeOutputNames(requestedOutputs.keySet());
+            outputNames = names.length <= MAX_HEAP_NAME_BYTES
+                    ? Unpooled.wrappedBuffer(names)
+                    : allocator.directBuffer(names.length).writeBytes(names);
+            return batch.assemble(names);
+        } finally {
+            discardTensorHeads();
         }
     }
 
     abstract void readInputs(ByteBuf body, InputBatch batch);
+
+    /** Drops the objects that describe inputs and requested outputs, which take far more heap than their encoding. */
+    void discardTensorHeads() {
+        requestedOutputs = null;
+    }
+
+    /** Returns the memory that the request's texts hold between two steps, beside the body. */
+    public long getRetainedBytes() {
+        return (long) Character.BYTES * (modelName.length() + modelVersion.length() + requestId.length())
+                + outputNames.capacity();
+    }
 
     /** Sets the trace that the result reports. */
     public final void setTrace(RequestTrace trace) {
@@ -139,30 +167,44 @@ public abstract class RequestCodec {
 
     /** Appends the body of the response, with the requested ones of {@code outputs}, to {@code target}. */
     public final void encodeResult(String digest, List<Tensor> outputs, ByteBuf target) {
-        if (requestedOutputs == null) {
+        if (!outputNames.isReadable()) {
             writeOutputs(digest, outputs, target);
             return;
         }
-        List<Tensor> selected = new ArrayList<>(requestedOutputs.size());
-        for (String name : requestedOutputs) {
-            selected.add(outputs.stream()
-                    .filter(output -> output.getName().equals(name))
-                    .findFirst()
-                    .orElseThrow(() ->
-                            new InvalidInputException("model '" + modelName + "' has no output '" + name + "'; it has "
-                                    + outputs.stream().map(Tensor::getName).toList())));
+        Map<String, Tensor> outputsByName = new LinkedHashMap<>();
+        for (Tensor output : outputs) {
+            outputsByName.putIfAbsent(output.getName(), output);
+        }
+        List<Tensor> selected = new ArrayList<>();
+        for (ByteBuf names = outputNames.duplicate(); names.isReadable(); ) {
+            String name = names.readString(names.readUnsignedShortLE(), UTF_8);
+            Tensor output = outputsByName.get(name);
+            if (output == null) {
+                throw new InvalidInputException(
+                        "model '" + modelName + "' has no output '" + name + "'; it has " + outputsByName.keySet());
+            }
+            selected.add(output);
         }
         writeOutputs(digest, selected, target);
     }
 
+    /** Frees what {@link #decodeInputs} has kept for the result. */
+    public final void release() {
+        outputNames.release();
+        outputNames = Unpooled.EMPTY_BUFFER;
+        discardTensorHeads();
+    }
+
     abstract void writeOutputs(String digest, List<Tensor> outputs, ByteBuf target);
 
-    final void addRequestedOutput(String name) {
+    /** Returns the index that the output has in the result. */
+    final int addRequestedOutput(String name) {
         if (requestedOutputs == null) {
-            requestedOutputs = new LinkedHashSet<>(2);
+            requestedOutputs = new LinkedHashMap<>(2);
         }
-        Limits.checkTensorCount("outputs", requestedOutputs.size());
-        requestedOutputs.add(name);
+        int nextIndex = requestedOutputs.size();
+        Limits.checkTensorCount("outputs", nextIndex);
+        return Objects.requireNonNullElse(requestedOutputs.putIfAbsent(name, nextIndex), nextIndex);
     }
 
     /** Throws if ignoring the parameter, whose value is not 0, false or empty, would give a wrong result. */

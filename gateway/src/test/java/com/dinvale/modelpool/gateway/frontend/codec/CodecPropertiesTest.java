@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.inference.InferParameter;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import tools.jackson.databind.json.JsonMapper;
@@ -205,5 +207,17 @@ class CodecPropertiesTest {
             assertThat(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(inputs, TensorBatch.encodeOutputNames(outputNames))))
                     .isEqualTo(batch);
         }
+    }
+
+    @Example
+    void grpcTextsAreLimitedInCharactersAndMustBeUtf8() {
+        byte[] request =
+                ModelInferRequest.newBuilder().setId("€".repeat(1024)).build().toByteArray();
+        GrpcCodec codec = new GrpcCodec();
+        decodeRequest(codec, request);
+        assertThat(codec.getRequestId()).isEqualTo("€".repeat(1024));
+        byte[] malformed = ModelInferRequest.newBuilder().setId("id").build().toByteArray();
+        malformed[malformed.length - 1] = (byte) 0xff;
+        assertThatThrownBy(() -> decodeRequest(new GrpcCodec(), malformed)).hasMessageContaining("UTF-8");
     }
 }

@@ -1,0 +1,124 @@
+package com.dinvale.modelpool.gateway.frontend.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.Tensor;
+import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The heap that the texts of a request take, during its decoding and afterwards. */
+class CodecMemoryTest {
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    private static ByteBuf createBody(String json) {
+        return Unpooled.wrappedBuffer(json.getBytes(UTF_8));
+    }
+
+    private static String joinEntries(int entryCount, IntFunction<String> entry) {
+        return IntStream.range(0, entryCount).mapToObj(entry).collect(Collectors.joining(","));
+    }
+
+    private static JsonCodec readHead(ByteBuf body) {
+        JsonCodec codec = new JsonCodec("model", "", JsonCodec.WHOLE_BODY);
+        codec.readHead(body);
+        return codec;
+    }
+
+    private static long measureLiveHeap() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingCallsKeepTheirTensorNamesOffTheHeap(boolean decoded) {
+        String entries = joinEntries(
+                1024,
+                index -> "{\"name\":\"€" + "a".repeat(1000) + index
+                        + "\",\"datatype\":\"INT8\",\"shape\":[1],\"data\":[1]}");
+        ByteBuf body = createBody("{\"inputs\":[" + entries + "],\"outputs\":[" + entries + "]}");
+        long startBytes = measureLiveHeap();
+        List<JsonCodec> codecs = Stream.generate(() -> readHead(body)).limit(20).toList();
+        if (decoded) {
+            codecs.forEach(codec ->
+                    codec.decodeInputs(body, UnpooledByteBufAllocator.DEFAULT).release());
+        }
+        assertThat(measureLiveHeap() - startBytes).isLessThan(20 << 20);
+        codecs.forEach(JsonCodec::release);
+    }
+
+    @Test
+    void keysOfEarlierRequestsAreNotKept() {
+        long startBytes = measureLiveHeap();
+        for (int count = 0; count < 58; count++) {
+            String prefix = "€" + "k".repeat(1000) + count;
+            readHead(createBody("{" + joinEntries(100, index -> "\"" + prefix + "-" + index + "\":1") + "}"));
+        }
+        assertThat(measureLiveHeap() - startBytes).isLessThan(8 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"{KEYS}", "{\"parameters\":{KEYS}}", "{\"a\":[{KEYS}]}", "{\"inputs\":[{\"data\":[{KEYS}]}]}"})
+    void refusesKeysBeyondTheirLimit(String template) {
+        ByteBuf body = createBody(template.replace(
+                "KEYS", joinEntries(600, index -> "\"" + "k".repeat(1000) + index + "\":null")));
+        assertThatThrownBy(() -> readHead(body))
+                .isInstanceOf(TooLargeException.class)
+                .hasMessageContaining("keys");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"parameters":{"note":"TEXT"}}                                 | true
+            {"parameters":{"sequence_id":"TEXT"}}                          | false
+            {"id":"TEXT"}                                                  | false
+            {"number":TEXT}                                                | false
+            {"inputs":[{"datatype":"FP32","shape":[1],"data":["TEXT"]}]}   | false
+            """)
+    void longTokensAreNotCopiedToTheHeap(String template, boolean expectedValid) {
+        ByteBuf body = createBody(template.replace("TEXT", "1".repeat(12 << 20)));
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        boolean valid = true;
+        try {
+            readHead(body).decodeInputs(body, UnpooledByteBufAllocator.DEFAULT).release();
+        } catch (InvalidInputException e) {
+            valid = false;
+        }
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20 << 20);
+        assertThat(valid).isEqualTo(expectedValid);
+    }
+
+    @Test
+    void longTextOfAResultIsNotCopiedToTheHeap() {
+        String text = "a😀é\"€".repeat(1 << 20);
+        List<Tensor> outputs = List.of(Tensor.createBytes("output", text.getBytes(UTF_8)));
+        ByteBuf reply = Unpooled.buffer(32 << 20);
+        JsonCodec codec = readHead(createBody("{}"));
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        codec.encodeResult("digest", outputs, reply);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
+        assertThat(JsonMapper.shared()
+                        .readTree(reply.toString(UTF_8))
+                        .at("/outputs/0/data/0")
+                        .asString()
+                        .equals(text))
+                .isTrue();
+    }
+}
