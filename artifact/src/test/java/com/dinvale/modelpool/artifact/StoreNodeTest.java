@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.artifact.client.ArtifactStores;
 import com.dinvale.modelpool.artifact.store.StoreNode;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import java.io.IOException;
@@ -274,5 +275,15 @@ class StoreNodeTest {
         } finally {
             store.drainAndStop();
         }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-store-lost-disk.md", message = "the pushed artifact")
+    void artifactThatNoWorkerHasSurvivesALostDisk() throws IOException {
+        fleet.stopStore();
+        Files.move(fleet.directory.resolve("store"), fleet.directory.resolve("lost"));
+        fleet.startStore();
+
+        assertThat(fleet.client.listArtifacts()).as("the pushed artifact").hasSize(1);
     }
 }

@@ -1,0 +1,93 @@
+package com.dinvale.modelpool.controller.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.ClientKey;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The creation of a key whose first attempt is committed but not confirmed. */
+class UnconfirmedChangesTest implements StateWriter {
+    private ReplicatedState state =
+            ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
+    private RouteTable routes;
+    private boolean confirmed;
+
+    @BeforeEach
+    void createKeyWithoutConfirmation() {
+        beginTerm();
+        assertThat(sendRequest("POST", "/v1/keys")).isCompletedExceptionally();
+        confirmed = true;
+    }
+
+    @Test
+    void repetitionAfterARevocationCreatesAnotherKey() {
+        sendRequest("DELETE", "/v1/keys/billing").join();
+
+        assertRepetitionGivesTheSecret();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-repeat-after-503.md", message = "there is already a key")
+    void repetitionUnderAnotherLeaderGivesASecret() {
+        beginTerm();
+
+        assertRepetitionGivesTheSecret();
+    }
+
+    private void assertRepetitionGivesTheSecret() {
+        String secret = (String) ((Map<?, ?>) sendRequest("POST", "/v1/keys").join()).get("key");
+        assertThat(state.policy().getPolicy().getClientKeysList())
+                .extracting(ClientKey::getKeySha256)
+                .containsExactly(RootToken.hashSecret(secret));
+    }
+
+    private void beginTerm() {
+        routes = new RouteTable();
+        new CredentialRoutes(this, null).registerRoutes(routes);
+    }
+
+    private CompletableFuture<?> sendRequest(String method, String path) {
+        RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(path));
+        return match.handler()
+                .handleRequest(new AdminRequest(
+                        Author.ROOT,
+                        match.parameters(),
+                        "",
+                        UTF_8.encode("{\"name\":\"billing\",\"models\":[\"*\"]}")));
+    }
+
+    @Override
+    public ReplicatedState getState() {
+        return state;
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> readState() {
+        return CompletableFuture.completedFuture(state);
+    }
+
+    @Override
+    public CompletableFuture<ReplicatedState> commitChange(
+            Author author, Function<ReplicatedState, StateCommand.@Nullable Builder> decision) {
+        return readState().thenApply(decision).thenApply(command -> state = state.applyCommand(command.build()));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitAcknowledgement(long revision) {
+        return confirmed
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new AdminException(503, "not confirmed"));
+    }
+}

@@ -1,0 +1,18 @@
+# A delayed S3 deletion removed an artifact that was approved afterwards
+
+**Found by:** a model-run black-box test of the operator's tools.
+
+**How it showed:** A proxy answered the first DELETE with 504 and delivered it 3 s later, after a new push and approval.
+
+**Cause:** The SDK's retry hid the failed attempt, so `artifacts gc` removed the marker that refuses pushes. Only the
+collector's own clock bounded its attempts.
+
+**Fix:** `S3Deletion` keeps the marker if any attempt failed. Its request is presigned before the marker is written, so the
+server refuses it after 5 minutes, and the marker outlives that by the clock skew that S3 accepts. It has an empty body,
+because `HttpURLConnection` otherwise repeats a request unnoticed; a `Content-Length` header alone made the SDK's client
+fail. A conditional deletion does not help, since a second push has the same entity tag.
+
+**Cost:** After a failed attempt, that artifact cannot be pushed for 21 minutes.
+
+**Test:** `S3FaultsTest.pushIsRefusedWhileAFailedDeletionMayStillArrive` and
+`deletionExpiresAtTheServerAndBlocksNoLaterPush`.
