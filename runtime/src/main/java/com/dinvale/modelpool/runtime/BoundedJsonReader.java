@@ -24,7 +24,7 @@ final class BoundedJsonReader extends JsonReader {
     }
 
     private BoundedJsonReader(Source source) {
-        super(new InputStreamReader(source, UTF_8));
+        super(new InputStreamReader(source, UTF_8.newDecoder()));
         this.source = source;
     }
 

@@ -1,50 +1,109 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Tells whether anything in a tree has changed, for the life of the process. The JDK's {@code WatchService} reports
- * through a thread, so a result could overtake the report. Thread-safe.
+ * The inotify events of a tree, for the life of the process. The JDK's {@code WatchService} reports through a thread, so
+ * a result could overtake the report. Not thread-safe.
  */
 final class DirectoryWatch {
     private static final int IN_CLOEXEC = 0x80000;
-    private static final int FIONREAD = 0x541B;
+    private static final int IN_NONBLOCK = 0x800;
+    private static final int IN_OPEN = 0x20;
+    private static final int IN_Q_OVERFLOW = 0x4000;
+    private static final int IN_ISDIR = 0x40000000;
 
-    /** Every inotify event but {@code IN_ACCESS}, {@code IN_ATTRIB}, {@code IN_CLOSE_NOWRITE} and {@code IN_OPEN}. */
-    private static final int CHANGE_EVENTS = 0xfca;
+    /** Every event of a modification, creation, move or deletion. */
+    private static final int CHANGE_EVENTS = 0xfc2;
 
-    private static final MemorySegment IOCTL = Libc.findFunction("ioctl");
+    private static final int BUFFER_BYTES = 16 << 10;
+    private static final MemorySegment READ = Libc.findFunction("read");
 
-    private final int descriptor = Libc.callFunction(Libc.findFunction("inotify_init1"), IN_CLOEXEC, 0, 0, 0);
+    interface Listener {
+        void onChanged();
+
+        void onOpened(Path file) throws IOException;
+
+        /** The kernel's queue was full, so any event may have been lost. */
+        void onOverflow() throws IOException;
+    }
+
+    private final int descriptor =
+            Libc.callFunction(Libc.findFunction("inotify_init1"), IN_CLOEXEC | IN_NONBLOCK, 0, 0, 0);
+    private final ByteBuffer events = ByteBuffer.allocateDirect(BUFFER_BYTES).order(ByteOrder.nativeOrder());
+    private final Map<Integer, Path> directoriesByWatch = new HashMap<>();
 
     DirectoryWatch(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            addWatches(
+                    paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS))
+                            .toList(),
+                    CHANGE_EVENTS);
+        }
+    }
+
+    void setReportsOpens(boolean enabled) throws IOException {
+        addWatches(List.copyOf(directoriesByWatch.values()), CHANGE_EVENTS | (enabled ? IN_OPEN : 0));
+    }
+
+    private void addWatches(List<Path> directories, int mask) throws IOException {
         MemorySegment addWatch = Libc.findFunction("inotify_add_watch");
-        try (Arena arena = Arena.ofConfined();
-                Stream<Path> paths = Files.walk(root)) {
-            if (!paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS))
-                    .map(path -> arena.allocateFrom(path.toString()))
-                    .allMatch(name -> Libc.callFunction(addWatch, descriptor, name.address(), CHANGE_EVENTS, 0) >= 0)) {
-                throw new IOException("cannot watch " + root
-                        + "; raise fs.inotify.max_user_instances or fs.inotify.max_user_watches");
+        for (Path directory : directories) {
+            try (Arena arena = Arena.ofConfined()) {
+                int watch = Libc.callFunction(
+                        addWatch,
+                        descriptor,
+                        arena.allocateFrom(directory.toString()).address(),
+                        mask,
+                        0);
+                if (watch < 0) {
+                    throw new IOException("cannot watch " + directory
+                            + "; raise fs.inotify.max_user_instances or fs.inotify.max_user_watches");
+                }
+                directoriesByWatch.put(watch, directory);
             }
         }
     }
 
-    /** No event is ever read, so a change stays reported. */
-    boolean hasChanged() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment byteCount = arena.allocate(JAVA_INT);
-            return Libc.callFunction(IOCTL, descriptor, FIONREAD, byteCount.address(), 0) != 0
-                    || byteCount.get(JAVA_INT, 0) != 0;
+    /** Passes the events since the previous call to {@code listener}. */
+    void readEvents(Listener listener) throws IOException {
+        long address = MemorySegment.ofBuffer(events.clear()).address();
+        int byteCount;
+        while ((byteCount = Libc.callFunction(READ, descriptor, address, BUFFER_BYTES, 0)) > 0) {
+            for (events.clear().limit(byteCount); events.hasRemaining(); ) {
+                readEvent(listener);
+            }
+        }
+    }
+
+    /** Reads the fields wd, mask, cookie, len and name of a {@code struct inotify_event}. */
+    private void readEvent(Listener listener) throws IOException {
+        Path directory = directoriesByWatch.get(events.getInt());
+        int mask = events.getInt();
+        events.position(events.position() + Integer.BYTES);
+        byte[] paddedName = new byte[events.getInt()];
+        events.get(paddedName);
+        switch (mask) {
+            case IN_OPEN ->
+                listener.onOpened(Objects.requireNonNull(directory)
+                        .resolve(MemorySegment.ofArray(paddedName).getString(0)));
+            case IN_OPEN | IN_ISDIR -> {}
+            case IN_Q_OVERFLOW -> listener.onOverflow();
+            default -> listener.onChanged();
         }
     }
 }

@@ -1,5 +1,8 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.net.HttpURLConnection.HTTP_NOT_MODIFIED;
+import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -64,7 +67,11 @@ final class HttpConnection implements Closeable {
         for (remainingBytes += parts[0].remaining(); remainingBytes > 0; ) {
             remainingBytes -= socket.write(parts);
         }
-        return readResponse(arena);
+        Response response = readResponse(arena);
+        while (response.status() < HTTP_OK) {
+            response = readResponse(arena);
+        }
+        return response;
     }
 
     private Response readResponse(Arena arena) throws IOException {
@@ -76,6 +83,10 @@ final class HttpConnection implements Closeable {
         reusable = statusLine.startsWith("HTTP/1.1") && !"close".equalsIgnoreCase(headers.get("connection"));
         NativeBuffer body = new NativeBuffer(arena);
         String length = headers.get("content-length");
+        int status = Integer.parseInt(statusLine, 9, 12, 10);
+        if (status < HTTP_OK || status == HTTP_NO_CONTENT || status == HTTP_NOT_MODIFIED) {
+            return new Response(status, headers, body.getContents());
+        }
         if ("chunked".equalsIgnoreCase(headers.get("transfer-encoding"))) {
             for (long size = readChunkSize(); size > 0; size = readChunkSize()) {
                 readBody(body, size);
@@ -90,7 +101,7 @@ final class HttpConnection implements Closeable {
                 readBody(body, input.remaining());
             }
         }
-        return new Response(Integer.parseInt(statusLine, 9, 12, 10), headers, body.getContents());
+        return new Response(status, headers, body.getContents());
     }
 
     private Map<String, String> readHeaders() throws IOException {

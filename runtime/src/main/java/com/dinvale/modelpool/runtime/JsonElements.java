@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 
 /** Tensor contents as JSON arrays, for programs without the binary tensor extension. */
@@ -103,9 +104,10 @@ final class JsonElements {
             case FP64 -> target.reserveBytes(Double.BYTES).putDouble(reader.nextDouble());
             case BYTES -> {
                 synchronized (TEXT_LOCK) {
-                    byte[] text = reader.nextString().getBytes(UTF_8);
-                    target.reserveBytes(Integer.BYTES + text.length)
-                            .putInt(text.length)
+                    // Unlike String.getBytes, an encoder refuses a lone surrogate.
+                    ByteBuffer text = UTF_8.newEncoder().encode(CharBuffer.wrap(reader.nextString()));
+                    target.reserveBytes(Integer.BYTES + text.remaining())
+                            .putInt(text.remaining())
                             .put(text);
                 }
             }

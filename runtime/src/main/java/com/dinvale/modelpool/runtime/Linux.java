@@ -17,8 +17,11 @@ public final class Linux {
     public static final int SIGKILL = 9;
     public static final int SIGCONT = 18;
     public static final int SIGSTOP = 19;
+    public static final int SIGIO = 29;
 
     private static final int RLIMIT_DATA = 2;
+    private static final int RLIMIT_NOFILE = 7;
+    private static final int PR_SET_PDEATHSIG = 1;
     private static final int WNOHANG = 1;
     private static final int PR_SET_CHILD_SUBREAPER = 36;
     private static final int PR_SET_TIMERSLACK = 29;
@@ -70,6 +73,36 @@ public final class Linux {
     /** Has no effect unless {@code pid} is a child that has exited. */
     static void reapChild(int pid) {
         callFunction(findFunction("waitpid"), pid, 0, WNOHANG);
+    }
+
+    /** This process gets {@code signal}, or none if it is 0, if its parent dies while the calling thread lives. */
+    static void setParentDeathSignal(int signal) {
+        callFunction(findFunction("prctl"), PR_SET_PDEATHSIG, signal, 0);
+    }
+
+    /** Makes this process the leader of a new process group in the same session. */
+    static void createProcessGroup() {
+        callFunction(findFunction("setpgid"), 0, 0, 0);
+    }
+
+    static void restoreDefaultAction(int signal) {
+        callFunction(findFunction("signal"), signal, 0, 0);
+    }
+
+    static long getDescriptorLimit() {
+        return getSoftLimit(RLIMIT_NOFILE);
+    }
+
+    static long getDataLimit() {
+        return getSoftLimit(RLIMIT_DATA);
+    }
+
+    private static long getSoftLimit(int resource) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            callFunction(findFunction("getrlimit"), resource, limits.address(), 0);
+            return limits.get(JAVA_LONG, 0);
+        }
     }
 
     static int getParentPid() {
@@ -152,16 +185,13 @@ public final class Linux {
         return permitted;
     }
 
-    /** Returns a descriptor of {@code directory}, which {@link #closeDescriptor} closes. */
-    public static int openDirectory(Path directory) throws IOException {
+    /** Returns a descriptor of a file or directory, which {@link #closeDescriptor} closes. */
+    public static int openReadOnly(Path path) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = callFunction(
-                    findFunction("open"),
-                    arena.allocateFrom(directory.toString()).address(),
-                    O_CLOEXEC,
-                    0);
+                    findFunction("open"), arena.allocateFrom(path.toString()).address(), O_CLOEXEC, 0);
             if (descriptor < 0) {
-                throw new IOException("cannot open directory " + directory);
+                throw new IOException("cannot open " + path);
             }
             return descriptor;
         }

@@ -35,8 +35,12 @@ public final class ModelMain {
         this.launchId = launchId;
     }
 
-    /** Arguments: the runtime, the launch id and the worker's slot count. */
+    /** Arguments: the runtime, the launch id, the worker's slot count and its process id. */
     public static void main(String[] arguments) throws IOException {
+        Linux.setParentDeathSignal(Linux.SIGKILL);
+        if (Linux.getParentPid() != Integer.parseInt(arguments[3])) {
+            return;
+        }
         ModelMain process = new ModelMain(ModelRuntime.parseName(arguments[0]), Long.parseLong(arguments[1]));
         process.runtime.initializeRuntime();
         // The first connection initializes classes, which the request threads would otherwise race to do.
@@ -139,10 +143,17 @@ public final class ModelMain {
             List<Tensor> inputs = loaded.getSignature().decodeInputs(batch, outputNames);
             loaded.runInference(inputs, outputNames, control, sink);
         } finally {
-            UnpackedArchive files = archive;
-            if (files != null && files.hasChanged()) {
-                System.exit(ModelProtocol.ARTIFACT_CHANGED_STATUS);
+            // A cancelled request has no result, and its thread may be too starved to hold a lock.
+            if (!control.isCancelled()) {
+                exitIfArchiveChanged();
             }
+        }
+    }
+
+    private void exitIfArchiveChanged() {
+        UnpackedArchive files = archive;
+        if (files != null && files.hasChanged()) {
+            System.exit(ModelProtocol.ARTIFACT_CHANGED_STATUS);
         }
     }
 
@@ -158,6 +169,10 @@ public final class ModelMain {
         if (warmUpNanos < REPEATED_WARM_UP_LIMIT_NANOS) {
             // The first run includes class loading and lazy initialization, so only the second shows the service time.
             warmUpNanos = Math.min(warmUpNanos, warmUp(loaded));
+        }
+        if (archive != null) {
+            archive.finishLoad();
+            exitIfArchiveChanged();
         }
         model = loaded;
         ByteArrayOutputStream reply = new ByteArrayOutputStream();

@@ -18,6 +18,12 @@ public final class ModelProtocol {
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
     public static final long RUNTIME_HEADROOM_BYTES = 64 << 20;
 
+    /** A request exists as a frame, as tensors, as outputs and as a reply. */
+    public static final int REQUEST_COPY_COUNT = 4;
+
+    /** Allowances for inputs grow in these steps, so that small requests cause no system call. */
+    public static final long INPUT_STEP_BYTES = 1 << 20;
+
     /** Exit status: the processes of a model's program together exceed its memory. */
     public static final int OUT_OF_MEMORY_STATUS = 121;
 

@@ -1,11 +1,13 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +63,29 @@ public final class ProcessTree {
         }
     }
 
+    /** Returns the regular files below {@code directory} that a process or its descendants have open or mapped. */
+    static Set<Path> listFilesInUse(long pid, Path directory) {
+        Set<Path> files = new HashSet<>();
+        addFilesInUse(pid, files);
+        listDescendants(pid).forEach(descendant -> addFilesInUse(descendant, files));
+        files.removeIf(file -> !file.startsWith(directory) || !Files.isRegularFile(file));
+        return files;
+    }
+
+    private static void addFilesInUse(long pid, Set<Path> files) {
+        for (File link : Objects.requireNonNullElse(new File(getDirectory(pid), "fd").listFiles(), new File[0])) {
+            try {
+                files.add(Files.readSymbolicLink(link.toPath()));
+            } catch (IOException expected) {
+                // The descriptor has been closed.
+            }
+        }
+        readFile(pid, "maps")
+                .lines()
+                .filter(line -> line.contains("/"))
+                .forEach(line -> files.add(Path.of(line.substring(line.indexOf('/')))));
+    }
+
     /** Visits each id once. What is started meanwhile inherits from its creator, so the listing repeats until none is new. */
     public static void visitAll(Supplier<List<Integer>> listing, IntConsumer visitor) {
         Set<Integer> visited = new HashSet<>();
@@ -78,7 +103,7 @@ public final class ProcessTree {
     /** Returns the text of {@code /proc/PID/NAME}, which is empty if the process has exited. */
     public static String readFile(long pid, String name) {
         try (InputStream input = new FileInputStream(new File(getDirectory(pid), name))) {
-            return new String(input.readNBytes(1 << 20), ISO_8859_1);
+            return new String(input.readNBytes(4 << 20), UTF_8);
         } catch (IOException e) {
             return "";
         }

@@ -17,8 +17,8 @@ import java.util.concurrent.locks.LockSupport;
  * A model's own program and all that it starts. They get the CPUs of the slots that their requests hold, are stopped
  * while every request is suspended, and end together with this process. Thread-safe.
  *
- * <p>They stay in the worker's process group, so that a signal to it reaches them. This process adopts their orphans, so
- * none leaves the tree.
+ * <p>They form a process group with this process, so a signal that drains the worker's group does not reach them. This
+ * process adopts their orphans, so none leaves the tree.
  */
 final class Program {
     private static final Duration TICK = Duration.ofMillis(100);
@@ -31,6 +31,7 @@ final class Program {
     private final int parentPid = Linux.getParentPid();
     private final int controlThreadId = ThreadIds.getCurrent();
     private final long limitBytes;
+    private final long dataLimitBytes = Linux.getDataLimit();
     private final Process process;
 
     /** Whether the request of each thread, by its id, holds a slot. */
@@ -38,6 +39,8 @@ final class Program {
 
     private BitSet cpus = new BitSet();
     private boolean stopped;
+    private long inputBytes;
+    private volatile long allowedInputBytes;
 
     /** Must be called on the main thread, because the program dies with the thread that starts it. */
     Program(
@@ -50,7 +53,9 @@ final class Program {
             throws IOException {
         this.limitBytes = limitBytes;
         Linux.adoptOrphans();
-        List<String> command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL", "--"));
+        Linux.createProcessGroup();
+        List<String> command =
+                new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL", "/usr/bin/env", "--default-signal", "--"));
         command.addAll(manifest.command());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(workingDirectory.toFile())
@@ -65,9 +70,9 @@ final class Program {
         environment.putAll(manifest.environment());
         environment.put("MODELPOOL_SOCKET", socket.toString());
         environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
-        if (!SecretFiles.denyAccess()) {
-            System.err.println("the kernel lacks Landlock (Linux 5.19), so the program can read the worker's keys");
-        }
+        SecretFiles.denyAccess();
+        // This process must outlive the worker in order to kill the tree.
+        Linux.setParentDeathSignal(0);
         process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(this::killTree));
         Thread.ofPlatform().name("program-monitor").daemon().start(this::monitorTree);
@@ -79,7 +84,22 @@ final class Program {
         applyRequests();
     }
 
-    synchronized void removeRequest(int threadId) {
+    /** Raises the limits of the tree for a request, as the worker does for this process. */
+    synchronized void addInputs(long byteCount) {
+        inputBytes += byteCount;
+        if (inputBytes - allowedInputBytes >= ModelProtocol.INPUT_STEP_BYTES) {
+            allowedInputBytes = inputBytes;
+            ProcessTree.visitAll(
+                    this::listProcesses, child -> Linux.setDataLimit(child, dataLimitBytes + getAllowanceBytes()));
+        }
+    }
+
+    private long getAllowanceBytes() {
+        return ModelProtocol.REQUEST_COPY_COUNT * allowedInputBytes;
+    }
+
+    synchronized void removeRequest(int threadId, long byteCount) {
+        inputBytes -= byteCount;
         requests.remove(threadId);
         applyRequests();
     }
@@ -124,8 +144,8 @@ final class Program {
             List<Integer> pids = listProcesses();
             pids.stream().filter(child -> child != process.pid()).forEach(Linux::reapChild);
             // The first sum counts pages that forked processes share more than once. The second is slow to read.
-            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes
-                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes) {
+            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes + getAllowanceBytes()
+                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes + getAllowanceBytes()) {
                 System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
             }
             if (!isStoppedByOthers()) {

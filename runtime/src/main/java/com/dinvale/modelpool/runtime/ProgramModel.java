@@ -107,12 +107,16 @@ final class ProgramModel implements Model {
         try (Arena arena = Arena.ofConfined()) {
             List<ByteBuffer> body = InferenceMessages.encodeRequest(inputs, outputNames, binary, arena);
             HttpConnection.Response response;
+            long inputBytes = inputs.stream()
+                    .mapToLong(input -> input.getData().remaining())
+                    .sum();
+            program.addInputs(inputBytes);
             control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
             try {
                 response = sendInference(body, control, arena);
             } finally {
                 control.setSuspensionHandler(null);
-                program.removeRequest(control.getThreadId());
+                program.removeRequest(control.getThreadId(), inputBytes);
             }
             sink.writeOutputs(decodeOutputs(response, arena));
         } catch (IOException e) {

@@ -111,6 +111,10 @@ final class RequestControl {
         return threadId;
     }
 
+    boolean isCancelled() {
+        return cancelled;
+    }
+
     void throwIfCancelled() {
         if (cancelled) {
             throw new CancellationException("the request was cancelled");

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.runtime;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -19,8 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -42,17 +39,18 @@ final class UnpackedArchive {
     private static final Set<PosixFilePermission> READ_AND_EXECUTE = PosixFilePermissions.fromString("r-x------");
 
     private final Path directory;
-    private final DirectoryWatch watch;
+    private final ArchiveVerifier verifier;
 
     /** {@code directory} must not exist. */
     UnpackedArchive(Path archive, Path directory, long memoryBytes) throws IOException {
-        this.directory = Files.createDirectory(directory.toAbsolutePath());
+        this.directory = Files.createDirectory(directory).toRealPath();
         try (ZipFile zip = new ZipFile(archive.toFile())) {
             checkLimits(zip, memoryBytes);
             for (Iterator<? extends ZipEntry> entries = zip.stream().iterator(); entries.hasNext(); ) {
                 extractEntry(zip, entries.next());
             }
-            watch = protectFiles();
+            protectFiles();
+            verifier = new ArchiveVerifier(this.directory, memoryBytes);
             checkContents(zip);
         } catch (ZipException e) {
             throw new InvalidInputException("the artifact is not a valid ZIP archive: " + e.getMessage(), e);
@@ -123,35 +121,27 @@ final class UnpackedArchive {
         }
     }
 
-    private DirectoryWatch protectFiles() throws IOException {
+    private void protectFiles() throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
                 Files.setPosixFilePermissions(iterator.next(), READ_AND_EXECUTE);
             }
         }
-        return new DirectoryWatch(directory);
     }
 
     /** Finds what changed before the watch began. */
     private void checkContents(ZipFile zip) throws IOException {
-        long fileCount = 0;
+
         for (Iterator<? extends ZipEntry> entries =
                         zip.stream().filter(UnpackedArchive::isFile).iterator();
                 entries.hasNext(); ) {
             ZipEntry entry = entries.next();
-            fileCount++;
-            try (CheckedInputStream input =
-                    new CheckedInputStream(Files.newInputStream(resolveEntry(entry), NOFOLLOW_LINKS), new CRC32())) {
-                copyBytes(entry, input, OutputStream.nullOutputStream());
-                if (input.getChecksum().getValue() != entry.getCrc()) {
-                    throw new ZipException("entry '" + entry.getName() + "' does not match its checksum");
-                }
+            if (verifier.addFile(resolveEntry(entry)) != entry.getCrc()) {
+                throw new ZipException("entry '" + entry.getName() + "' does not match its checksum");
             }
         }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            if (paths.filter(path -> !Files.isDirectory(path, NOFOLLOW_LINKS)).count() != fileCount) {
-                throw new OperationFailedException("a file was added to the unpacked artifact");
-            }
+        if (!verifier.hasExpectedFileCount()) {
+            throw new OperationFailedException("a file was added to the unpacked artifact");
         }
     }
 
@@ -182,7 +172,12 @@ final class UnpackedArchive {
         return candidates.getFirst();
     }
 
+    /** Must follow the model's load. */
+    void finishLoad() throws IOException {
+        verifier.finishLoad();
+    }
+
     boolean hasChanged() {
-        return watch.hasChanged();
+        return verifier.hasChanged();
     }
 }

@@ -156,7 +156,10 @@ public final class WorkerNode implements RunningNode {
         TlsCredentials credentials = node.security().getCredentials();
         List<Path> secretFiles = Stream.of(
                         credentials == null ? null : credentials.getDirectory().resolve(TlsCredentials.KEY_FILE),
-                        settings.transfer().store().s3CredentialsFile())
+                        settings.transfer().store().s3CredentialsFile(),
+                        System.getenv("AWS_SECRET_ACCESS_KEY") == null
+                                ? null
+                                : Path.of("/proc/" + ProcessHandle.current().pid() + "/environ"))
                 .filter(Objects::nonNull)
                 .toList();
         return Stream.concat(Stream.of(SecretFiles.formatJavaOption(secretFiles)), settings.modelJavaOptions().stream())

@@ -6,13 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.Completed;
-import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
-import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
@@ -27,94 +24,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs and archives. Needs {@code python3}. */
-class ProcessRuntimeTest {
-    @TempDir
-    Path directory;
-
-    private WorkerFixture worker;
-
-    @BeforeEach
-    void startWorker() throws IOException {
-        // The path is too long for a Unix socket address.
-        directory = Files.createDirectory(directory.resolve("d".repeat(120)));
-        worker = new WorkerFixture(directory, 1);
-    }
-
-    @AfterEach
-    void stopWorker() {
-        worker.close();
-        waitUntil("the unpacked files to be deleted", () -> !Files.exists(directory.resolve("run/1")));
-    }
-
-    /** {@code files} alternates between names and contents. */
-    private ModelPolicy.Builder createModel(Object... files) throws IOException {
-        Path archive = directory.resolve("model.zip");
-        try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(archive))) {
-            for (int index = 0; index < files.length; index += 2) {
-                zip.putNextEntry(new ZipEntry((String) files[index]));
-                zip.write(
-                        files[index + 1] instanceof Path file
-                                ? Files.readAllBytes(file)
-                                : ((String) files[index + 1]).getBytes(UTF_8));
-            }
-        }
-        return WorkerFixture.createModel("model", archive)
-                .setRuntime("process")
-                .setPriority(Priority.BULK)
-                .setMemoryBytes(64 << 20);
-    }
-
-    /** The archive is as Windows tools write it: with a top directory, backslashes and a byte order mark. */
-    private void loadProgram(String arguments) throws IOException {
-        worker.loadModel(createModel(
-                "top\\modelpool.json",
-                "\uFEFF{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"%s]}".formatted(arguments),
-                "top\\program.py",
-                Path.of("src/test/python/program.py"),
-                "top\\data\\weights",
-                "approved"));
-    }
-
-    private CompletableFuture<Reply> sendCommand(String command) {
-        return worker.sendRequest("model", Tensor.createBytes("BYTES", command.getBytes(UTF_8)));
-    }
-
-    private String runCommand(String command) {
-        Reply reply = sendCommand(command).join();
-        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
-        return UTF_8.decode(reply.outputs().getFirst().getData().position(Integer.BYTES))
-                .toString();
-    }
-
-    private List<ProcessHandle> waitForDescendants(String argument) {
-        ProcessHandle root = worker.listProcesses().getFirst();
-        waitUntil(
-                "a process with argument " + argument,
-                () -> root.descendants()
-                        .anyMatch(process -> process.info()
-                                .arguments()
-                                .map(List::of)
-                                .orElse(List.of())
-                                .contains(argument)));
-        return root.descendants().toList();
-    }
-
-    private static boolean isGone(ProcessHandle process) {
-        return !process.isAlive()
-                || ProcessTree.readFile(process.pid(), "status").contains("State:\tZ");
-    }
-
+class ProcessRuntimeTest extends ProgramFixture {
     @Test
     void failsOnlyTheRequestWhoseJsonTextExceedsTheHeap() throws IOException {
         loadProgram("");
@@ -192,9 +108,10 @@ class ProcessRuntimeTest {
         assertThat(List.of(
                         key,
                         directory.resolve("link"),
-                        "/proc/" + ProcessHandle.current().pid() + "/mem"))
-                .allSatisfy(file ->
-                        assertThat(runCommand("cat " + file + " 2>&1; true")).endsWith("Permission denied\n"));
+                        "/proc/" + ProcessHandle.current().pid() + "/mem",
+                        "/proc/" + ProcessHandle.current().pid() + "/environ"))
+                .allSatisfy(file -> assertThat(runCommand("cat " + file + " 2>&1 >/dev/null; true"))
+                        .endsWith("Permission denied\n"));
         assertThat(runCommand("ln " + key + " $HOME/key; cat $HOME/key; printf end"))
                 .isEqualTo("end");
         assertThat(runCommand("cd $HOME; mkdir a; cp " + certificate + " a/b; ln a/b c; cat c"))
@@ -215,10 +132,7 @@ class ProcessRuntimeTest {
         waitUntil("the request to start", () -> listProgramProcesses().size() >= 3);
 
         CompletableFuture<Reply> preempting = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
-        waitUntil(
-                "the tree to stop",
-                () -> listProgramProcesses().stream()
-                        .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"))));
+        waitForTreeToStop();
         preempting.join();
         Files.writeString(trigger, "resumed");
 
@@ -230,12 +144,6 @@ class ProcessRuntimeTest {
         assertThat(worker.failures).isEmpty();
     }
 
-    private List<ProcessHandle> listProgramProcesses() {
-        return worker.listProcesses().stream()
-                .flatMap(ProcessHandle::descendants)
-                .toList();
-    }
-
     @Test
     void programThatIgnoresACancellationLosesItsSlotAndKeepsServing() throws IOException {
         loadProgram("");
@@ -244,10 +152,12 @@ class ProcessRuntimeTest {
         Reply reply = worker.sendRequest("model", Duration.ofMillis(500), input).join();
 
         assertThat(reply.message().getRefused().getCause()).isEqualTo(Refused.Cause.EXPIRED);
-        waitUntil(
-                "the tree to stop",
-                () -> listProgramProcesses().stream()
-                        .allMatch(process -> ProcessTree.isStopped(ProcessTree.readFile(process.pid(), "status"))));
+        assertThat(worker.lastInput.refCnt()).isZero();
+        waitUntil("the slot to be free", () -> worker.countBusySlots() == 0);
+        worker.loadModel(worker.createModel("standard", "{\"compute_ms\": 2000, \"compute\": \"wait\"}"));
+        CompletableFuture<Reply> other = worker.sendRequest("standard", Tensor.createBytes("input", new byte[1]));
+        waitForTreeToStop();
+        other.join();
         assertThat(runCommand("printf served")).isEqualTo("served");
         assertThat(worker.failures).isEmpty();
     }

@@ -53,6 +53,7 @@ final class WorkerFixture implements AutoCloseable {
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
     volatile boolean imageChanged;
+    volatile ByteBuf lastInput;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
     private final ModelProcesses processes;
@@ -233,6 +234,7 @@ final class WorkerFixture implements AutoCloseable {
     CompletableFuture<Reply> sendRequest(String name, Duration timeout, Tensor... inputs) {
         ByteBuffer batch = ByteBuffer.allocateDirect(TensorBatch.getEncodedSize(List.of(inputs)));
         TensorBatch.encodeTensors(List.of(inputs), batch);
+        lastInput = Unpooled.wrappedBuffer(batch.flip());
         return sendMessage(
                 id -> GatewayMessage.newBuilder()
                         .setDispatch(Dispatch.newBuilder()
@@ -241,7 +243,7 @@ final class WorkerFixture implements AutoCloseable {
                                 .setDigest(getDigest(name))
                                 .setStopNanos(loop.getNanos() + timeout.toNanos())
                                 .setDeadlineNanos(loop.getNanos() + TIMEOUT.toNanos())),
-                Unpooled.wrappedBuffer(batch.flip()));
+                lastInput);
     }
 
     long getLastMessageId() {

@@ -291,7 +291,16 @@ final class Residency<P> {
             this.replicaClass = replicaClass;
             instance = host.createInstance(model, artifact, replicaClass, this);
             slotReplica = slots.addReplica(
-                    key.model(), key.digest(), model.getPriority(), instance, () -> stop("the replica was evicted"));
+                    key.model(),
+                    key.digest(),
+                    model.getPriority(),
+                    new GuardedExecutor<>(instance, this::onExecutorFailed),
+                    () -> stop("the replica was evicted"));
+        }
+
+        private void onExecutorFailed(Throwable cause) {
+            scheduler.schedule(
+                    0, () -> onFailed(ReplicaFailure.Kind.CRASHED, "the worker cannot run its requests: " + cause));
         }
 
         boolean canResume(ModelPolicy model) {

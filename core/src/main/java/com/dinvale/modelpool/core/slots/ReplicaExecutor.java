@@ -18,6 +18,14 @@ public interface ReplicaExecutor<P> {
     /** Names the slots that only this replica uses, whenever they change. */
     default void setExclusiveSlots(BitSet slotIndexes) {}
 
+    /** Returns whether the process has work that holds no slot, such as a request that ignores its cancellation. */
+    default boolean needsIdleSlots() {
+        return false;
+    }
+
+    /** Names the slots on which such work may run, after every change of an occupant. */
+    default void setIdleSlots(BitSet slotIndexes) {}
+
     /** A request between its start and its completion. */
     interface Execution {
         /** Takes the slot from the request, which keeps its work. It may still complete. */

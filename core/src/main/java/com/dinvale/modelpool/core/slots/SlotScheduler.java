@@ -183,7 +183,8 @@ public final class SlotScheduler<P> {
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
         Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
-        if (slot != null) {
+        // A slot can have become available since then, by the clock alone. It belongs to the waiting attempts too.
+        if (slot != null && replica.findNextAttempt(slot.owner == null) == null) {
             occupySlot(slot, replica, attempt);
             attempt.onAccepted(0);
         } else if (table.countUsableSlots(replica) == 0) {
@@ -287,12 +288,21 @@ public final class SlotScheduler<P> {
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
             contended |= table.countSharedSlotsOf(replica) < table.getSharedCount() && replica.isWaitingForSharedSlot();
+            if (replica.executor.needsIdleSlots()) {
+                replica.executor.setIdleSlots(findIdleSlots(replica));
+            }
         }
         if (contended) {
             quantumTimer.scheduleBy(scheduler.getNanos() + limits.quantumNanos());
         } else {
             quantumTimer.cancel();
         }
+    }
+
+    private BitSet findIdleSlots(SlotReplica<P> replica) {
+        BitSet indexes = new BitSet();
+        slots.forEach(slot -> indexes.set(slot.index, slot.occupant == null && slot.isUsableBy(replica, true)));
+        return indexes;
     }
 
     /** Serves the highest-ranked replica that has a waiting attempt and an available slot. Returns false if none has. */

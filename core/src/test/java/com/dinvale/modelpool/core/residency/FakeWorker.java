@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.residency;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Cancel;
@@ -56,6 +57,10 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     long exitNanos = MILLI;
     int payloadBytes = 1;
     long channelId;
+
+    /** By how much each read advances the core's clock. */
+    long readNanos;
+
     long lastAttemptId;
     Runnable onStart = () -> {};
     private final int slotCount;
@@ -68,7 +73,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                 .setMemoryBytes(replicaCapacity * MODEL_BYTES)
                 .setMaxModels(maxModels)
                 .build();
-        core = new WorkerCore<>("worker", spec, clock, this, this, sent -> {
+        core = new WorkerCore<>("worker", spec, new AdvancingClock(), this, this, sent -> {
             if (leaderConnected) {
                 report = sent;
                 failures.addAll(sent.getFailuresList());
@@ -227,6 +232,21 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         return processes.getLast();
     }
 
+    private final class AdvancingClock implements Scheduler {
+        private long offsetNanos;
+
+        @Override
+        public long getNanos() {
+            offsetNanos += readNanos;
+            return clock.getNanos() + offsetNanos;
+        }
+
+        @Override
+        public Scheduler.Timer schedule(long delayNanos, Runnable task) {
+            return clock.schedule(delayNanos, task);
+        }
+    }
+
     final class FakeProcess implements Instance<Long> {
         final String model;
         final Events events;
@@ -234,6 +254,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         BitSet exclusiveSlots = new BitSet();
         long serviceNanos = SERVICE_NANOS;
         boolean ignoresCancellation;
+        boolean failsToExecute;
         boolean live;
         boolean stopped;
 
@@ -267,6 +288,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         @Override
         public Execution execute(int slotIndex, Long input, Completion<Long> completion) {
             checkSlot(slotIndex);
+            if (failsToExecute) {
+                throw new IllegalStateException("injected");
+            }
             if (executions.size() == slotCount) {
                 throw new AssertionError(model + " has more unfinished requests than there are slots");
             }

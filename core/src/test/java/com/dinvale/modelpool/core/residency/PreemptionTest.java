@@ -223,4 +223,50 @@ class PreemptionTest {
         assertThat(messages.getLast().getProbeReply().hasProgress()).isEqualTo(expected);
         assertThat(worker.getOutcome(attemptId)).isEqualTo(expected ? "CANCELLED" : "PENDING");
     }
+
+    @Test
+    void newAttemptNeverPassesSuspendedOnesWhenTheClockAdvancesBetweenReads() {
+        for (int leadNanos = 0; leadNanos < 40; leadNanos++) {
+            FakeWorker worker = new FakeWorker(3, 2, 2);
+            loadModel(worker, "long", 0, 1000);
+            loadModel(worker, "short", 0, 10);
+            worker.processes.getLast().serviceNanos = 40 * MILLI;
+            // Leaves the long model a lead in slot time that the short one makes up within a quantum.
+            for (int count = 0; count < 3; count++) {
+                sendDispatch(worker, "short");
+            }
+            worker.clock.advanceBy(40 * MILLI);
+            worker.processes.getLast().serviceNanos = 200 * MILLI;
+            for (int count = 0; count < 6; count++) {
+                sendDispatch(worker, count < 3 ? "long" : "short");
+            }
+            assertThat(worker.core.getSlots().getPreemptionCount()).isEqualTo(3);
+            worker.clock.advanceBy(50 * MILLI - leadNanos);
+
+            worker.readNanos = 1;
+            long attemptId = sendDispatch(worker, "long");
+            worker.readNanos = 0;
+            worker.clock.advanceBy(10_000 * MILLI);
+
+            assertThat(worker.getOutcome(attemptId)).isEqualTo("OK");
+            assertThat(worker.core.getSlots().countBusySlots()).isZero();
+        }
+    }
+
+    @Test
+    void exceptionOfAnExecutorFailsItsReplicaAndFreesTheSlot() {
+        FakeWorker worker = new FakeWorker(1, 2, 2);
+        loadModel(worker, "bulk", 0, 100);
+        loadModel(worker, "standard", 0, 100);
+        worker.processes.getLast().failsToExecute = true;
+
+        long preemptedId = sendDispatch(worker, "bulk");
+        long failedId = sendDispatch(worker, "standard");
+        worker.clock.advanceBy(200 * MILLI);
+
+        assertThat(worker.getOutcome(failedId)).isEqualTo("MODEL_FAILED");
+        assertThat(worker.getOutcome(preemptedId)).isEqualTo("OK");
+        assertThat(worker.listReplicas()).containsExactly("bulk READY");
+        assertThat(worker.core.getSlots().countBusySlots()).isZero();
+    }
 }

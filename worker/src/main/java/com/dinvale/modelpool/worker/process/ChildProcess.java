@@ -85,12 +85,16 @@ final class ChildProcess {
                 spawnListener.run();
             });
             child.onExit()
-                    .thenRunAsync(this::removeRemains, context.launcher())
+                    .thenRunAsync(() -> removeRemains(child.pid()), context.launcher())
                     .thenRunAsync(() -> reportExit(child.exitValue(), exitListener), context.loop());
         });
     }
 
-    private void removeRemains() {
+    private void removeRemains(long pid) {
+        if (hasProgram) {
+            // The id of a process group is not reused while it has members.
+            Linux.sendSignal(-pid, Linux.SIGKILL);
+        }
         descendants.values().forEach(ProcessHandle::destroyForcibly);
         Path directory = context.command().getWorkingDirectory().resolve(Long.toString(launchId));
         if (Files.exists(directory)) {
@@ -115,7 +119,7 @@ final class ChildProcess {
             case ModelProtocol.STOPPED_STATUS ->
                 listener.onExit(
                         ReplicaFailure.Kind.HUNG, ReplicaCrash.Cause.EXTERNAL, "the program is stopped by a signal");
-            case ModelProtocol.ARTIFACT_CHANGED_STATUS ->
+            case ModelProtocol.ARTIFACT_CHANGED_STATUS, SIGNAL_STATUS_OFFSET + Linux.SIGIO ->
                 listener.onExit(
                         null,
                         ReplicaCrash.Cause.EXTERNAL,

@@ -14,14 +14,11 @@ import java.nio.file.Path;
  * beyond it fails, so the request that is too large fails and its process lives on.
  */
 final class MemoryLimit {
-    private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
+
     private static final int BULK_OOM_SCORE = 1000;
 
     /** The kernel adds a process's share of the memory in thousandths, which for one model is at most 750. */
     private static final int STANDARD_OOM_SCORE = 750;
-
-    /** Allowances grow in these steps, so that small requests cause no system call. */
-    private static final long INPUT_STEP_BYTES = 1 << 20;
 
     private final long pid;
     private final long memoryBytes;
@@ -72,7 +69,7 @@ final class MemoryLimit {
 
     /** Makes room for requests with {@code totalBytes} of inputs. It stays, because the allocator keeps freed memory. */
     void allowInputs(long totalBytes) {
-        if (totalBytes - inputBytes >= INPUT_STEP_BYTES) {
+        if (totalBytes - inputBytes >= ModelProtocol.INPUT_STEP_BYTES) {
             inputBytes = totalBytes;
             Linux.setDataLimit(pid, getLimitBytes());
         }
@@ -84,6 +81,9 @@ final class MemoryLimit {
     }
 
     private long getLimitBytes() {
-        return baseBytes + memoryBytes + ModelProtocol.RUNTIME_HEADROOM_BYTES + LIMITS.requestCopyCount() * inputBytes;
+        return baseBytes
+                + memoryBytes
+                + ModelProtocol.RUNTIME_HEADROOM_BYTES
+                + ModelProtocol.REQUEST_COPY_COUNT * inputBytes;
     }
 }

@@ -118,7 +118,8 @@ public final class ModelCommand {
                 ModelMain.class.getName(),
                 runtime.name().toLowerCase(Locale.ROOT),
                 Long.toString(launchId),
-                Integer.toString(slotCount)));
+                Integer.toString(slotCount),
+                Long.toString(ProcessHandle.current().pid())));
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(workingDirectory.toFile()).redirectInput(new File("/dev/null"));
         builder.environment().clear();
@@ -140,12 +141,13 @@ public final class ModelCommand {
 
     /**
      * The kernel kills the process when the worker dies, even if the process is stopped; one that has a program to kill is
-     * continued instead. A signal to the process group is meant for the worker, which drains first. Both wrappers replace
+     * continued instead. A signal to the process group is meant for the worker, which drains first. An orphaned
+     * group with a stopped program gets SIGHUP. Both wrappers replace
      * themselves with the next.
      */
     private static List<String> listWrappers(ModelRuntime runtime) {
         String deathSignal = runtime == ModelRuntime.PROCESS ? "CONT" : "KILL";
-        return List.of("setpriv", "--pdeathsig", deathSignal, "/usr/bin/env", "--ignore-signal=TERM,INT");
+        return List.of("setpriv", "--pdeathsig", deathSignal, "/usr/bin/env", "--ignore-signal=TERM,INT,HUP");
     }
 
     /** Lists only the jars that the runtime needs, because a JVM opens and checks each at its start. */

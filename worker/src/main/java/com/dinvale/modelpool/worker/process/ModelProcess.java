@@ -68,6 +68,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long connectedNanos;
     private long handOverNanos;
     private long stoppedNanos;
+    private long loadingNanos;
 
     ModelProcess(
             ProcessContext context, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
@@ -244,6 +245,16 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     @Override
+    public boolean needsIdleSlots() {
+        return runner != null && runner.needsIdleSlots();
+    }
+
+    @Override
+    public void setIdleSlots(BitSet slotIndexes) {
+        getRunner().setIdleSlots(slotIndexes);
+    }
+
+    @Override
     public void updateModel(ModelPolicy next) {
         boolean changed = next.getPriority() != model.getPriority();
         model = next;
@@ -268,10 +279,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     /** Binds the threads that serve no slot: to its exclusive slots while the model loads, and else to the shared ones. */
     void bindThreads(BitSet sharedSlots) {
         if (state == State.READY) {
-            Set<Integer> slotThreadIds = threads.stream()
-                    .filter(thread -> thread.state != RequestThread.State.DETACHED)
-                    .map(thread -> thread.threadId)
-                    .collect(Collectors.toSet());
+            Set<Integer> slotThreadIds =
+                    threads.stream().map(thread -> thread.threadId).collect(Collectors.toSet());
+
             child.bindThreads(sharedSlots, slotThreadIds, this::rebindRequestThreads);
         } else if (state != State.STOPPED) {
             child.bindThreads(exclusiveSlots.isEmpty() ? sharedSlots : exclusiveSlots, Set.of(), () -> {});
@@ -328,13 +338,21 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         String cause = runner == null ? null : runner.checkRequests();
         if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
             cause = "the model process is stopped by a signal";
-        } else if (runner == null && artifact != null && loadTimeout.countTick()) {
+        } else if (runner == null && artifact != null && isLoadOverdue(elapsedNanos)) {
             cause = "the load has not finished within --load-timeout of "
                     + context.loadTimeout().toSeconds() + " s";
         }
         if (cause != null) {
             reportFailure(ReplicaFailure.Kind.HUNG, cause);
         }
+    }
+
+    /** A starved thread may have no part in the load, so it extends the timeout only up to a bound. */
+    private boolean isLoadOverdue(long elapsedNanos) {
+        loadingNanos += elapsedNanos;
+        return loadTimeout.countTick()
+                || loadingNanos / LIMITS.loadTimeoutFactor()
+                        > context.loadTimeout().toNanos();
     }
 
     private void reportExcessMemory() {

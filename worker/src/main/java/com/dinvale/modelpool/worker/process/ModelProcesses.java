@@ -54,7 +54,7 @@ public final class ModelProcesses implements AutoCloseable {
             Files.createDirectories(directory.getParent());
             Files.createDirectory(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            directoryDescriptor = Linux.openDirectory(directory);
+            directoryDescriptor = Linux.openReadOnly(directory);
             context = new ProcessContext(
                     loop, launcher, command, isolation, new ProcessLog(), loadTimeout, this::updateAffinities);
         } catch (IOException e) {

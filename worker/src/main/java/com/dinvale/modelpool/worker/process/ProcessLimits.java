@@ -10,7 +10,7 @@ package com.dinvale.modelpool.worker.process;
  * @param maxDetachedCount requests that ignore their cancellation keep their memory, so their number is bounded
  * @param detachedTimeoutNanos and so is their age, by 1 to 2 times this, so that replicas are not all replaced at once
  * @param killTimeoutNanos a process gets this long to reap the program that it has started
- * @param requestCopyCount a request exists as a frame, as tensors, as outputs and as a reply
+ * @param loadTimeoutFactor waits for a CPU extend the timeout of a load to at most this multiple
  */
 record ProcessLimits(
         long tickNanos,
@@ -20,7 +20,7 @@ record ProcessLimits(
         int maxDetachedCount,
         long detachedTimeoutNanos,
         long killTimeoutNanos,
-        int requestCopyCount) {
+        int loadTimeoutFactor) {
     static final ProcessLimits DEFAULT = new ProcessLimits(
             /* tickNanos= */ 500_000_000,
             /* stoppedTimeoutNanos= */ 1_250_000_000,
@@ -29,5 +29,5 @@ record ProcessLimits(
             /* maxDetachedCount= */ 8,
             /* detachedTimeoutNanos= */ 300_000_000_000L,
             /* killTimeoutNanos= */ 5_000_000_000L,
-            /* requestCopyCount= */ 4);
+            /* loadTimeoutFactor= */ 4);
 }

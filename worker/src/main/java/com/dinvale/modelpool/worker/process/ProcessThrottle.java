@@ -24,12 +24,15 @@ final class ProcessThrottle {
         return stopped;
     }
 
-    void applyStates(List<RequestThread> threads, Suspension suspension) {
+    /** Detached threads run on {@code idleSlots}, and count as suspended if there is none. */
+    void applyStates(List<RequestThread> threads, Suspension suspension, BitSet idleSlots) {
         BitSet heldSlots = new BitSet();
         boolean suspended = false;
         for (int index = 0; index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
-            suspended |= thread.state == RequestThread.State.SUSPENDED && suspension != Suspension.TIMER;
+            boolean detached = thread.state == RequestThread.State.DETACHED;
+            suspended |= (thread.state == RequestThread.State.SUSPENDED || (detached && idleSlots.isEmpty()))
+                    && suspension != Suspension.TIMER;
             if (thread.state == RequestThread.State.RUNNING) {
                 heldSlots.set(thread.slotIndex);
             }
@@ -37,7 +40,9 @@ final class ProcessThrottle {
         boolean stop = suspended && heldSlots.isEmpty() && suspension == Suspension.SIGNAL;
         for (int index = 0; !stop && index < threads.size(); index++) {
             RequestThread thread = threads.get(index);
-            if (thread.state != RequestThread.State.DETACHED) {
+            if (thread.state == RequestThread.State.DETACHED) {
+                bindThread(thread, idleSlots.isEmpty() ? heldSlots : idleSlots);
+            } else {
                 bindThread(thread, selectSlots(thread, suspended, heldSlots));
             }
         }

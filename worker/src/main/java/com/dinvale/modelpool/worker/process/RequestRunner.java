@@ -8,7 +8,6 @@ import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ModelProtocol.Suspension;
-import com.dinvale.modelpool.transport.link.PayloadChecksums;
 import com.dinvale.modelpool.worker.process.RequestThread.State;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs, suspends and cancels the requests of a loaded model process. A request that ignores its cancellation, such as
- * one long ONNX operator, is detached from its slot, and a new thread takes over. Confined to the worker's loop.
+ * one long ONNX operator, is detached from its slot, and a new thread takes over. It then runs on idle slots only. Confined to the worker's loop.
  */
 final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
@@ -38,7 +37,9 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private final ProgressClock progressClock;
     private final List<Request> requests = new ArrayList<>();
     private final Queue<Probe> probes = new ArrayDeque<>(1);
+    private BitSet idleSlots = new BitSet();
     private long deadlineNanos;
+    private long longestResultNanos;
     private int requestedThreadCount;
 
     /**
@@ -71,10 +72,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     @Override
     public Execution execute(int slotIndex, ByteBuf input, Completion<ByteBuf> completion) {
-        long inputBytes = input.readableBytes();
+        RequestInput heldInput = new RequestInput(input);
+        long inputBytes = heldInput.byteCount;
         for (int index = 0; index < requests.size(); index++) {
             Request other = requests.get(index);
-            if (other.isRepeatedBy(input)) {
+            if (other.isRepeatedBy(heldInput)) {
                 input.release();
                 return new TimedExecution(
                         context.loop(),
@@ -85,10 +87,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
                                 "a request with the same inputs has exceeded the deadline and is still running",
                                 null));
             }
-            inputBytes += other.input.readableBytes();
+            inputBytes += other.input.byteCount;
         }
         memoryLimit.allowInputs(inputBytes);
-        Request request = new Request(findIdleThread(slotIndex), input, completion);
+        Request request = new Request(findIdleThread(slotIndex), heldInput, completion);
         requests.add(request);
         request.thread.requestNumber++;
         request.setRunning(slotIndex);
@@ -119,7 +121,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             threads.remove(request.thread);
             connection.close();
             detachOverdueRequests();
+            applyStates();
             return;
+        }
+        if (kind == ModelProtocol.RESULT) {
+            longestResultNanos = Math.max(longestResultNanos, cpuNanos);
         }
         request.thread.state = State.IDLE;
         switch (kind) {
@@ -144,8 +150,27 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         throw new IllegalStateException("a thread without a request has sent a reply");
     }
 
+    @Override
+    public boolean needsIdleSlots() {
+        for (int index = 0; index < requests.size(); index++) {
+            if (!requests.get(index).isAttached()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void setIdleSlots(BitSet slotIndexes) {
+        if (!slotIndexes.equals(idleSlots)) {
+            idleSlots = slotIndexes;
+            applyStates();
+            requests.stream().filter(request -> !request.isAttached()).forEach(Request::applyIdleSlots);
+        }
+    }
+
     void applyStates() {
-        throttle.applyStates(threads, suspension);
+        throttle.applyStates(threads, suspension, idleSlots);
         if (throttle.isStopped() && !probes.isEmpty()) {
             List.copyOf(probes).forEach(probe -> context.loop().execute(probe::reply));
         }
@@ -204,7 +229,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     @Nullable
     String checkRequests() {
         for (Request request : requests) {
-            if (request.timeout != null && request.thread.state != State.SUSPENDED && request.timeout.countTick()) {
+            if (request.timeout != null && request.running && request.timeout.countTick()) {
                 long overdueCount = requests.stream().filter(Request::isOverdue).count();
                 return "the model process does not end " + overdueCount + " cancelled requests";
             }
@@ -214,14 +239,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     /** Returns the inputs of the requests that the process holds, cancelled ones included. */
     List<InputChecksum> listInputs() {
-        return requests.stream().map(request -> computeChecksum(request.input)).toList();
-    }
-
-    private static InputChecksum computeChecksum(ByteBuf input) {
-        return InputChecksum.newBuilder()
-                .setByteCount(input.readableBytes())
-                .setChecksum(PayloadChecksums.computeChecksum(input))
-                .build();
+        return requests.stream().map(request -> request.input.getChecksum()).toList();
     }
 
     /** The process is being killed. No completion runs afterwards. */
@@ -251,14 +269,18 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
     private final class Request implements Execution {
         final RequestThread thread;
-        final ByteBuf input;
+        final RequestInput input;
         final Completion<ByteBuf> completion;
-        final long startNanos = context.loop().getNanos();
+        /** Whether it holds a slot, or is detached and has an idle one. */
+        boolean running;
+
+        private long changeNanos;
+        private long earlierRunNanos;
         long cpuNanos;
         /** Null until the request is overdue. */
         ProgressClock.@Nullable Timeout timeout;
 
-        Request(RequestThread thread, ByteBuf input, Completion<ByteBuf> completion) {
+        Request(RequestThread thread, RequestInput input, Completion<ByteBuf> completion) {
             this.thread = thread;
             this.input = input;
             this.completion = completion;
@@ -277,11 +299,30 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         }
 
         /** Retries of a request that cannot be stopped must not take one thread after another. */
-        boolean isRepeatedBy(ByteBuf other) {
-            return !isAttached() && context.loop().getNanos() - startNanos > deadlineNanos && input.equals(other);
+        boolean isRepeatedBy(RequestInput other) {
+            return !isAttached() && getRunNanos() > deadlineNanos && input.hasContentsOf(other);
+        }
+
+        private long getRunNanos() {
+            return earlierRunNanos + (running ? context.loop().getNanos() - changeNanos : 0);
+        }
+
+        private void recordRunning(boolean next) {
+            earlierRunNanos = getRunNanos();
+            changeNanos = context.loop().getNanos();
+            running = next;
+        }
+
+        /** A program cannot be demoted in part, so it follows the CPUs of this thread, or stops without any. */
+        void applyIdleSlots() {
+            recordRunning(!idleSlots.isEmpty());
+            if (suspension == Suspension.DELEGATED) {
+                sendControlFrame(running ? ModelProtocol.RESUME : ModelProtocol.SUSPEND);
+            }
         }
 
         void setRunning(int slotIndex) {
+            recordRunning(true);
             thread.state = State.RUNNING;
             thread.slotIndex = slotIndex;
             applyStates();
@@ -289,6 +330,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         @Override
         public void suspend() {
+            recordRunning(false);
             thread.state = State.SUSPENDED;
             applyStates();
             if (suspension != Suspension.SIGNAL) {
@@ -307,6 +349,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         @Override
         public void cancel() {
             sendControlFrame(ModelProtocol.CANCEL);
+            input.reduceToChecksum();
             context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
         }
 
@@ -317,7 +360,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             if (thread.state == State.SUSPENDED) {
                 context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
             } else {
-                startTimeout(LIMITS.overdueTimeoutNanos());
+                startTimeout(Math.max(LIMITS.overdueTimeoutNanos(), 2 * longestResultNanos));
                 detachOverdueRequests();
             }
         }
@@ -327,14 +370,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             startTimeout(ThreadLocalRandom.current()
                     .nextLong(LIMITS.detachedTimeoutNanos(), 2 * LIMITS.detachedTimeoutNanos()));
             context.isolation().setRank(thread.threadId, CpuRank.DETACHED);
-            context.isolation().setAffinity(thread.threadId, new BitSet());
-            context.affinityUpdater().run();
-            if (suspension == Suspension.DELEGATED) {
-                // The program cannot be demoted in part, so it runs only while its other requests hold slots.
-                sendControlFrame(ModelProtocol.SUSPEND);
-            }
+            // The completion frees the slot, after which the scheduler names the idle ones.
             completion.complete(Completed.Status.MODEL_FAILED, "the request was cancelled", null);
             applyStates();
+            applyIdleSlots();
         }
 
         private void sendControlFrame(byte kind) {

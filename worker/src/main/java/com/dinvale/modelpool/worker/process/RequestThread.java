@@ -10,7 +10,7 @@ final class RequestThread {
         IDLE,
         RUNNING,
         SUSPENDED,
-        /** It has no slot and the lowest priority, and exits when its request ends. */
+        /** It runs only on idle slots, at the lowest priority, and exits when its request ends. */
         DETACHED
     }
 

@@ -52,12 +52,13 @@ record SchedulerSample(long nanos, Map<Integer, Counters> countersByThreadId) {
 
     /**
      * Returns for how long since {@code earlier} an operation on the threads {@code isOperationThread} could make
-     * progress: its CPU time, or else the interval less the longest wait of any thread for a CPU. Every thread matters,
+     * progress: the CPU time of its busiest thread, or else the interval less the longest wait of any thread for a CPU. Every thread matters,
      * because the operation may be blocked on it, as on a lock, a safepoint or a control frame.
      */
     long computeProgressNanos(SchedulerSample earlier, IntPredicate isOperationThread) {
         long intervalNanos = nanos - earlier.nanos;
         long operationCpuNanos = 0;
+        long maxCpuNanos = 0;
         long maxWaitNanos = 0;
         for (Map.Entry<Integer, Counters> entry : countersByThreadId.entrySet()) {
             Counters after = entry.getValue();
@@ -65,12 +66,15 @@ record SchedulerSample(long nanos, Map<Integer, Counters> countersByThreadId) {
             long cpuNanos = after.cpuNanos - before.cpuNanos;
             if (after.inProgram || isOperationThread.test(entry.getKey())) {
                 operationCpuNanos += cpuNanos;
+                maxCpuNanos = Math.max(maxCpuNanos, cpuNanos);
             }
             // The kernel adds to waitNanos only when the thread gets a CPU, which a starved one may not have yet.
             boolean stayedRunnable = after.runnable && after.sleepCount == before.sleepCount;
             maxWaitNanos = Math.max(
                     maxWaitNanos, stayedRunnable ? intervalNanos - cpuNanos : after.waitNanos - before.waitNanos);
         }
-        return Math.clamp(Math.max(operationCpuNanos, intervalNanos - maxWaitNanos), 0, intervalNanos);
+        // Threads that take turns, on a CPU or on an interpreter's lock, each get only their own part of the interval.
+        long lostNanos = Math.max(maxWaitNanos, operationCpuNanos - maxCpuNanos);
+        return Math.clamp(Math.max(maxCpuNanos, intervalNanos - lostNanos), 0, intervalNanos);
     }
 }

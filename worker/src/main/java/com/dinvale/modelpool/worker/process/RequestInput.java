@@ -1,0 +1,48 @@
+package com.dinvale.modelpool.worker.process;
+
+import com.dinvale.modelpool.api.proto.InputChecksum;
+import com.dinvale.modelpool.transport.link.PayloadChecksums;
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The input of a request in a model process. A cancelled request may last minutes, so it keeps only the checksum. */
+final class RequestInput {
+    final int byteCount;
+    private @Nullable ByteBuf contents;
+    private @Nullable InputChecksum checksum;
+
+    /** Takes ownership of {@code contents}. */
+    RequestInput(ByteBuf contents) {
+        this.contents = contents;
+        byteCount = contents.readableBytes();
+    }
+
+    InputChecksum getChecksum() {
+        if (checksum == null) {
+            checksum = InputChecksum.newBuilder()
+                    .setByteCount(byteCount)
+                    .setChecksum(PayloadChecksums.computeChecksum(Objects.requireNonNull(contents)))
+                    .build();
+        }
+        return checksum;
+    }
+
+    boolean hasContentsOf(RequestInput other) {
+        return byteCount == other.byteCount && getChecksum().equals(other.getChecksum());
+    }
+
+    void reduceToChecksum() {
+        if (contents != null) {
+            checksum = getChecksum();
+            release();
+        }
+    }
+
+    void release() {
+        if (contents != null) {
+            contents.release();
+            contents = null;
+        }
+    }
+}
