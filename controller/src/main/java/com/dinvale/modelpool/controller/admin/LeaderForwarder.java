@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
 import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.api.proto.PeerRequest;
+import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.raft.MemberSupervisor;
 import com.dinvale.modelpool.controller.raft.PeerNetwork;
@@ -36,6 +37,13 @@ public final class LeaderForwarder {
 
     /** The reply has status 0 if no leader has taken the call. */
     ForwardedReply forwardCall(ForwardedCall call) {
+        ForwardedReply reply = sendToLeader(call);
+        // The leader cannot wait for its successor, because the commit ends its term and may close its links.
+        MemberRoutes.findSuccessorEpoch(call, reply).ifPresent(new EpochOperations(supervisor)::awaitSuccessor);
+        return reply;
+    }
+
+    private ForwardedReply sendToLeader(ForwardedCall call) {
         long startNanos = System.nanoTime();
         do {
             String leaderId = getLeaderId();

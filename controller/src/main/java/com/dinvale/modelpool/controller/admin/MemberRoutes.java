@@ -3,19 +3,24 @@ package com.dinvale.modelpool.controller.admin;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
+import com.dinvale.modelpool.api.proto.ForwardedCall;
+import com.dinvale.modelpool.api.proto.ForwardedReply;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Bootstrap, the members, and backups. */
 public final class MemberRoutes {
@@ -65,6 +70,18 @@ public final class MemberRoutes {
                 _ -> CompletableFuture.supplyAsync(
                         new Backup(group.getEpoch(), writer.getState())::formatTree, executor));
         routes.addRoute("POST", "/v1/members", request -> changeMembers(request, writer, group));
+    }
+
+    /** Returns the epoch that {@code reply} commits, if {@code call} is a change of members. */
+    static OptionalLong findSuccessorEpoch(ForwardedCall call, ForwardedReply reply) {
+        return reply.getStatus() == 200
+                        && call.getMethod().equals("POST")
+                        && new QueryStringDecoder(call.getUri()).path().equals("/v1/members")
+                ? OptionalLong.of(JsonMapper.shared()
+                        .readTree(reply.getBody().toByteArray())
+                        .path("epoch")
+                        .asLong())
+                : OptionalLong.empty();
     }
 
     private static MemberView describeMember(ControllerMember member, @Nullable MemberStatus status) {

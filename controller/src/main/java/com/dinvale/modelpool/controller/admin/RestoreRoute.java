@@ -48,7 +48,7 @@ public final class RestoreRoute {
         Backup backup = request.body().hasRemaining() ? Backup.parseTree(request.parseBody()) : null;
         long minimumEpoch = Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2);
         CompletableFuture<GatewayPoll> poll = gatewayPolls.get();
-        operations.awaitMembers();
+        Set<String> answeringIds = operations.awaitMembers();
         ForcedRestore restore = new ForcedRestore(
                 backup == null ? null : backup.state(),
                 poll.join(),
@@ -61,6 +61,7 @@ public final class RestoreRoute {
         AtomicReference<ForcedRestore.Selection> selection = new AtomicReference<>();
         GroupOrigin origin = operations.forceEpoch(
                 minimumEpoch,
+                answeringIds,
                 (surviving, majorityRunning) -> selection
                         .updateAndGet(_ -> restore.selectState(surviving, majorityRunning))
                         .state(),

@@ -12,16 +12,23 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that begin an epoch: bootstrap, forced restore and a change of members. They block. */
@@ -65,6 +72,10 @@ public final class EpochOperations {
                 throw new OperationFailedException(
                         "bootstrap needs every controller, and " + missingIds + " do not answer");
             }
+            if (!statuses.values().stream().allMatch(RecoveryRule::hasUsableStorage)) {
+                throw new OperationFailedException(
+                        "bootstrap needs every disk" + RecoveryRule.describeFailures(statuses.values()));
+            }
             return beginEpoch(
                     createGroup(0, members),
                     ReplicatedState.createInitial(UUID.randomUUID().toString(), entry));
@@ -82,66 +93,118 @@ public final class EpochOperations {
         ReplicatedState selectState(@Nullable ReplicatedState surviving, boolean majorityRunning);
     }
 
-    /** Gives members that have just started time to answer. */
-    public void awaitMembers() {
-        pollCondition(
-                RAFT.callTimeout(),
-                () -> selectMissingIds(getMembers(), supervisor.pollStatuses()).isEmpty());
+    /** Gives members that have just started time to answer, and returns the ids of the controllers that do. */
+    public Set<String> awaitMembers() {
+        return pollUntil(
+                        RAFT.callTimeout(),
+                        statuses -> selectMissingIds(getMembers(), statuses).isEmpty())
+                .keySet();
     }
 
-    /** Begins an epoch whose members are the controllers that answer. */
-    public GroupOrigin forceEpoch(long minimumEpoch, StateSelector selector, HistoryEntry entry) {
+    /**
+     * Begins an epoch whose members are the controllers that answer and can use their disks.
+     *
+     * @param expectedIds controllers that have just answered; one late answer does not exclude them
+     */
+    public GroupOrigin forceEpoch(
+            long minimumEpoch, Set<String> expectedIds, StateSelector selector, HistoryEntry entry) {
         return awaitEpoch(supervisor.runExclusively(() -> {
-            Map<String, MemberStatus> before = supervisor.pollStatuses();
-            String selfId = supervisor.getStatus().getId();
-            if (getMembers().stream().noneMatch(member -> member.getId().equals(selfId))) {
-                throw new ChangeRefusedException(selfId + " is not a member; send the restore to one that is");
-            }
+            Map<String, MemberStatus> before =
+                    pollUntil(RAFT.callTimeout(), statuses -> statuses.keySet().containsAll(expectedIds));
+            checkRestoreTarget(before);
             MemberStatus newest = findNewestLog(before);
             boolean majorityRunning = newest != null && RecoveryRule.isMajorityRunning(newest.getGroup(), before);
+            Function<Map<String, MemberStatus>, GroupOrigin> originFactory = statuses -> {
+                ReplicatedState surviving = readState(findNewestLog(statuses));
+                return createForcedOrigin(
+                        statuses, surviving, selector.selectState(surviving, majorityRunning), minimumEpoch, entry);
+            };
             // A refusal must leave the members running.
-            selector.selectState(readState(newest), majorityRunning);
-            Map<String, MemberStatus> statuses = suspendMembers(before);
-            ReplicatedState state = selector.selectState(readState(findNewestLog(statuses)), majorityRunning);
-            long lastEpoch = Math.max(
-                    state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT,
-                    statuses.values().stream()
-                            .mapToLong(status -> status.getGroup().getEpoch())
-                            .max()
-                            .orElse(0));
-            // Skips one epoch, which an unreachable member may have begun through a change of members.
-            long epoch = Math.max(minimumEpoch, lastEpoch + 2);
-            List<ControllerMember> members = getMembers().stream()
-                    .filter(member -> statuses.containsKey(member.getId()))
-                    .toList();
-
-            return beginEpoch(createGroup(epoch, members), state.moveToEpoch(epoch, entry));
+            GroupOrigin _ = originFactory.apply(before);
+            supervisor.setRestoring(true);
+            try {
+                GroupOrigin origin = originFactory.apply(suspendMembers(before));
+                return beginEpoch(origin.getGroup(), origin.getState());
+            } catch (RuntimeException e) {
+                supervisor.resumeMember();
+                callOthers(before, PeerRequest.Kind.RESUME_MEMBER);
+                throw e;
+            } finally {
+                supervisor.setRestoring(false);
+            }
         }));
+    }
+
+    private void checkRestoreTarget(Map<String, MemberStatus> statuses) {
+        String selfId = supervisor.getStatus().getId();
+        if (getMembers().stream().noneMatch(member -> member.getId().equals(selfId))) {
+            throw new ChangeRefusedException(selfId + " is not a member; send the restore to one that is");
+        }
+        supervisor.checkIdIsUnique(statuses);
+        checkNoneIsForeign(getMembers(), statuses);
+        for (MemberStatus status : statuses.values()) {
+            if (!RecoveryRule.hasUsableStorage(status)
+                    && (status.getId().equals(selfId) || status.getPhase() == MemberStatus.Phase.RUNNING)) {
+                throw new OperationFailedException(
+                        "nothing has changed; repair or stop " + status.getId() + ": " + status.getStorageFailure());
+            }
+        }
+    }
+
+    private GroupOrigin createForcedOrigin(
+            Map<String, MemberStatus> statuses,
+            @Nullable ReplicatedState surviving,
+            ReplicatedState state,
+            long minimumEpoch,
+            HistoryEntry entry) {
+        long lastEpoch = Math.max(
+                state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT,
+                statuses.values().stream()
+                        .mapToLong(status -> status.getGroup().getEpoch())
+                        .max()
+                        .orElse(0));
+        // Skips one epoch, which an unreachable member may have begun through a change of members.
+        long epoch = Math.max(minimumEpoch, lastEpoch + 2);
+        return GroupOrigin.newBuilder()
+                .setGroup(createGroup(epoch, selectUsableMembers(getMembers(), statuses)))
+                .setState(state.moveToEpoch(epoch, entry).toBuilder()
+                        .setLogId(
+                                surviving == null
+                                        ? UUID.randomUUID().toString()
+                                        : OriginRule.getLogId(surviving.message())))
+                .build();
     }
 
     /** Stops the Raft servers, so that they acknowledge nothing after their logs are read. Returns the final statuses. */
     private Map<String, MemberStatus> suspendMembers(Map<String, MemberStatus> statuses) {
         supervisor.suspendMember();
-        statuses.values().stream()
-                .filter(status -> status.hasGroup()
-                        && !status.getId().equals(supervisor.getStatus().getId()))
-                .forEach(status ->
-                        supervisor.sendCall(status.getId(), PeerRequest.Kind.SUSPEND_MEMBER, status.getGroup()));
-        Map<String, MemberStatus> suspended = supervisor.pollStatuses();
+        callOthers(statuses, PeerRequest.Kind.SUSPEND_MEMBER).forEach(Futures::awaitResult);
+        Map<String, MemberStatus> suspended =
+                pollUntil(RAFT.callTimeout(), answers -> answers.keySet().containsAll(statuses.keySet()));
         if (!suspended.keySet().equals(statuses.keySet())
                 || suspended.values().stream().anyMatch(status -> status.getPhase() == MemberStatus.Phase.RUNNING)) {
             throw new OperationFailedException(
                     "a controller has started or stopped during the restore; nothing has changed");
         }
+        checkRestoreTarget(suspended);
         return suspended;
     }
 
+    private List<CompletableFuture<ByteString>> callOthers(Map<String, MemberStatus> statuses, PeerRequest.Kind kind) {
+        return statuses.values().stream()
+                .filter(status -> status.hasGroup()
+                        && !status.getId().equals(supervisor.getStatus().getId()))
+                .map(status -> supervisor
+                        .getNetwork()
+                        .sendCall(status.getId(), PeerRequest.newBuilder().setKind(kind), RAFT.transferTimeout()))
+                .toList();
+    }
+
+    /** A status has a revision if the log is readable, even if another file is damaged. */
     private static @Nullable MemberStatus findNewestLog(Map<String, MemberStatus> statuses) {
         return statuses.values().stream()
-                .filter(status -> status.hasGroup() && status.getPhase() != MemberStatus.Phase.DAMAGED)
-                .max(Comparator.comparing(MemberStatus::getGroup, MemberSupervisor.GROUP_ORDER)
-                        .thenComparingLong(MemberStatus::getLastTerm)
-                        .thenComparingLong(MemberStatus::getLastIndex))
+                .filter(status -> status.getRevision() > 0)
+                .max(MemberSupervisor.EPOCH_ORDER.thenComparing(RecoveryRule.LOG_ORDER))
                 .orElse(null);
     }
 
@@ -161,25 +224,85 @@ public final class EpochOperations {
     /** Returns the group that follows {@code current}. It can start only if all of {@code members} answer, so they must now. */
     public RaftGroupSpec prepareSuccessor(RaftGroupSpec current, List<ControllerMember> members) {
         return supervisor.runExclusively(() -> {
-            supervisor.getDirectory().addMembers(members);
-            if (!pollCondition(
-                    RAFT.callTimeout(),
-                    () -> selectMissingIds(members, supervisor.pollStatuses()).isEmpty())) {
-                throw new ChangeRefusedException("every member must run before the change, and "
-                        + selectMissingIds(members, supervisor.pollStatuses()) + " do not answer on their Raft ports");
+            MemberDirectory directory = supervisor.getDirectory();
+            directory.setMembers(Stream.concat(current.getMembersList().stream(), members.stream())
+                    .toList());
+            try {
+                checkSuccessor(
+                        current,
+                        members,
+                        pollUntil(
+                                RAFT.callTimeout(),
+                                statuses -> selectMissingIds(members, statuses).isEmpty()));
+                return createGroup(current.getEpoch() + 1, members);
+            } catch (RuntimeException e) {
+                directory.setMembers(supervisor.getStatus().getGroup().getMembersList());
+                throw e;
             }
-            String clusterGroupId = current.getGroupId();
-            supervisor.pollStatuses().values().stream()
-                    .filter(status -> status.hasGroup()
-                            && status.getGroup().getEpoch() >= current.getEpoch()
-                            && !status.getGroup().getGroupId().equals(clusterGroupId))
-                    .findAny()
-                    .ifPresent(status -> {
-                        throw new ChangeRefusedException(
-                                status.getId() + " holds the data of another cluster; empty its --data-dir");
-                    });
-            return createGroup(current.getEpoch() + 1, members);
         });
+    }
+
+    private static void checkSuccessor(
+            RaftGroupSpec current, List<ControllerMember> members, Map<String, MemberStatus> statuses) {
+        if (!selectMissingIds(members, statuses).isEmpty()) {
+            throw new ChangeRefusedException("every member must run before the change, and "
+                    + selectMissingIds(members, statuses) + " do not answer on their Raft ports");
+        }
+        checkNoneIsForeign(members, statuses);
+        for (MemberStatus status : statuses.values()) {
+            if (status.getGroup().getEpoch() > current.getEpoch()
+                    || (status.getGroup().getEpoch() == current.getEpoch()
+                            && !RecoveryRule.holdsGroup(status, current)
+                            && RecoveryRule.hasHistory(status))) {
+                throw new ChangeRefusedException(status.getId() + " holds another group, of epoch "
+                        + status.getGroup().getEpoch()
+                        + "; unless the members have just changed, empty its --data-dir");
+            }
+        }
+        if (2 * selectUsableMembers(members, statuses).size() <= members.size()) {
+            throw new ChangeRefusedException("a majority of the new members must be able to use its disks"
+                    + RecoveryRule.describeFailures(statuses.values()));
+        }
+    }
+
+    /** Waits until a group of {@code epoch} or later has a leader, so that the retired controllers are not needed. */
+    public void awaitSuccessor(long epoch) {
+        Predicate<Map<String, MemberStatus>> started = statuses -> statuses.values().stream()
+                .anyMatch(status -> status.getGroup().getEpoch() >= epoch
+                        && status.getNotReadyCause().isEmpty());
+        if (!started.test(pollUntil(RAFT.epochTimeout(), started))) {
+            throw new OperationFailedException(
+                    "epoch " + epoch
+                            + " is committed, but has not started; keep the previous members running, and see 'modelpool members'");
+        }
+    }
+
+    private static void checkNoneIsForeign(List<ControllerMember> members, Map<String, MemberStatus> statuses) {
+        for (ControllerMember member : members) {
+            MemberStatus status = statuses.get(member.getId());
+            if (status != null && status.getForeign()) {
+                throw new ChangeRefusedException(member.getId() + " cannot be a member: " + status.getStorageFailure());
+            }
+        }
+    }
+
+    private static List<ControllerMember> selectUsableMembers(
+            List<ControllerMember> members, Map<String, MemberStatus> statuses) {
+        return members.stream()
+                .filter(member -> statuses.containsKey(member.getId())
+                        && RecoveryRule.hasUsableStorage(statuses.get(member.getId())))
+                .toList();
+    }
+
+    /** Returns the first poll that meets {@code condition}, or after {@code timeout} the last one. */
+    private Map<String, MemberStatus> pollUntil(Duration timeout, Predicate<Map<String, MemberStatus>> condition) {
+        Map<String, MemberStatus> statuses = new HashMap<>();
+        pollCondition(timeout, () -> {
+            statuses.clear();
+            statuses.putAll(supervisor.pollStatuses());
+            return condition.test(statuses);
+        });
+        return statuses;
     }
 
     private static List<String> selectMissingIds(List<ControllerMember> members, Map<String, MemberStatus> statuses) {

@@ -4,15 +4,26 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.controller.raft.StateFiles.CorruptionException;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -29,48 +40,72 @@ import org.slf4j.LoggerFactory;
 /** The files of one epoch: {@code epoch-N-GROUP/origin}, and Ratis's log and snapshots beside it. */
 record GroupStorage(Path directory, GroupOrigin origin) {
     private static final String ORIGIN_FILE = "origin";
+    private static final String STARTED_FILE = "started";
+    private static final String METADATA_FILE = "raft-meta";
     private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
 
-    /** The state after the whole log, committed or not. */
-    record LogEnd(long term, long index, ReplicatedState state) {}
+    /** The state after the whole log, committed or not. {@code torn} is true if an incomplete entry follows. */
+    record LogEnd(long term, long index, ReplicatedState state, boolean torn) {}
 
-    /** Returns the newest epoch in {@code dataDirectory}. Returns null if there is none, or its origin is unreadable. */
-    static @Nullable GroupStorage findNewest(Path dataDirectory) {
-        try {
-            Files.createDirectories(dataDirectory);
-            Path newest = listFiles(dataDirectory).stream()
-                    .filter(path -> path.getFileName().toString().startsWith("epoch-")
-                            && Files.exists(path.resolve(ORIGIN_FILE)))
-                    .max(Comparator.naturalOrder())
-                    .orElse(null);
-            return newest == null ? null : readOrigin(newest);
-        } catch (IOException e) {
-            throw new OperationFailedException("cannot use data directory " + dataDirectory + ": " + e, e);
+    /** Returns the newest epoch in {@code dataDirectory}. Returns null if there is none, or its origin is corrupt. */
+    static @Nullable GroupStorage findNewest(Path dataDirectory) throws IOException {
+        for (Path path : listFiles(dataDirectory).stream()
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
+            if (path.getFileName().toString().startsWith("epoch-")
+                    && listFiles(path).contains(path.resolve(ORIGIN_FILE))) {
+                return readOrigin(path);
+            }
         }
+        return null;
     }
 
-    private static @Nullable GroupStorage readOrigin(Path directory) {
+    private static @Nullable GroupStorage readOrigin(Path directory) throws IOException {
         try {
             GroupOrigin origin = StateFiles.readMessage(directory.resolve(ORIGIN_FILE), GroupOrigin.parser());
             ReplicatedState.parseState(origin.getState());
             return new GroupStorage(directory, origin);
-        } catch (IOException e) {
+        } catch (CorruptionException e) {
             LOG.error("cannot read the origin in {}; fetching it from another member", directory, e);
             return null;
         }
     }
 
-    static GroupStorage create(Path dataDirectory, GroupOrigin origin) throws IOException {
-        Path directory = dataDirectory.resolve(String.format(
-                Locale.ROOT,
-                "epoch-%07d-%s",
-                origin.getGroup().getEpoch(),
-                UUID.fromString(origin.getGroup().getGroupId())));
-        Files.createDirectories(directory.resolve("raft"));
+    /** Returns the storage for {@code origin}, without writing anything. */
+    static GroupStorage resolveStorage(Path dataDirectory, GroupOrigin origin) {
+        return new GroupStorage(
+                dataDirectory.resolve(String.format(
+                        Locale.ROOT,
+                        "epoch-%07d-%s",
+                        origin.getGroup().getEpoch(),
+                        UUID.fromString(origin.getGroup().getGroupId()))),
+                origin);
+    }
+
+    void writeOrigin() throws IOException {
+        Files.createDirectories(getRaftDirectory());
+        StateFiles.syncPath(directory.resolve(".."));
+        try {
+            StateFiles.syncPath(directory.resolve("../.."));
+        } catch (AccessDeniedException e) {
+            LOG.debug("the parent of the data directory cannot be opened, so it is not synced", e);
+        }
         StateFiles.writeMessage(directory.resolve(ORIGIN_FILE), origin);
-        StateFiles.syncPath(dataDirectory);
-        StateFiles.syncPath(dataDirectory.resolve(".."));
-        return new GroupStorage(directory, origin);
+    }
+
+    /** Returns false unless the origin is certainly not on the disk. */
+    boolean isOriginAbsent() {
+        return Files.notExists(directory.resolve(ORIGIN_FILE));
+    }
+
+    /** Records, on a controller that is no member, that the group has run. */
+    void markStarted() throws IOException {
+        Files.createDirectories(directory);
+        StateFiles.writeMessage(directory.resolve(STARTED_FILE), getGroup());
+    }
+
+    boolean isMarkedStarted() throws IOException {
+        return listFiles(directory).contains(directory.resolve(STARTED_FILE));
     }
 
     RaftGroupSpec getGroup() {
@@ -81,12 +116,42 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         return directory.resolve("raft");
     }
 
+    private Path getLogDirectory() {
+        return getRaftDirectory().resolve(getGroup().getGroupId()).resolve("current");
+    }
+
     /** Moves an unreadable log to {@code raft.damaged}, replacing any earlier one. */
     void discardLog() throws IOException {
         Path damaged = directory.resolve("raft.damaged");
+        Files.createDirectories(getRaftDirectory());
         FileUtils.deleteFully(damaged);
         Files.move(getRaftDirectory(), damaged);
+    }
+
+    /** Deletes Ratis's lists of the members, which have no checksum and would override the origin's. */
+    void prepareRaftDirectory() throws IOException {
         Files.createDirectories(getRaftDirectory());
+        StateFiles.syncPath(directory);
+        Files.deleteIfExists(getLogDirectory().resolve(METADATA_FILE + ".conf"));
+        Files.deleteIfExists(getLogDirectory().resolve(METADATA_FILE + ".bootstrap"));
+    }
+
+    /** Checks Ratis's file of the current term and vote, without which it opens no log. */
+    void checkMetadata() throws IOException {
+        Path file = getLogDirectory().resolve(METADATA_FILE);
+        Properties properties = new Properties();
+        try {
+            properties.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+            if (Long.parseLong(properties.getProperty("term", "")) < 0 || !properties.containsKey("votedFor")) {
+                throw new CorruptionException(file + " lacks the term or the vote", null);
+            }
+        } catch (NoSuchFileException e) {
+            if (!listSegments().isEmpty()) {
+                throw new CorruptionException(file + " is missing", e);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new CorruptionException(file + " is malformed", e);
+        }
     }
 
     ControllerState readLastState() {
@@ -97,7 +162,11 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         }
     }
 
-    /** Replays the newest snapshot and the log. A torn write at the end of the open segment ends the log. */
+    /**
+     * Replays the newest snapshot and the log. A torn write at the end of the open segment ends the log.
+     *
+     * @throws CorruptionException if the content is wrong; any other failure may be transient
+     */
     LogEnd readLogEnd() throws IOException {
         Path groupDirectory = getRaftDirectory().resolve(getGroup().getGroupId());
         Path snapshot = listFiles(groupDirectory.resolve("sm")).stream()
@@ -107,31 +176,55 @@ record GroupStorage(Path directory, GroupOrigin origin) {
                 .max(Comparator.comparing(GroupStorage::parseSnapshotEnd))
                 .orElse(null);
         LogEnd end = snapshot == null
-                ? new LogEnd(0, -1, ReplicatedState.parseState(origin.getState()))
+                ? new LogEnd(0, -1, ReplicatedState.parseState(origin.getState()), false)
                 : new LogEnd(
                         parseSnapshotEnd(snapshot).getTerm(),
                         parseSnapshotEnd(snapshot).getIndex(),
-                        ReplicatedState.parseState(StateFiles.readMessage(snapshot, ControllerState.parser())));
-        List<LogSegmentPath> segments = listFiles(groupDirectory.resolve("current")).stream()
+                        ReplicatedState.parseState(StateFiles.readMessage(snapshot, ControllerState.parser())),
+                        false);
+        for (LogSegmentPath segment : listSegments()) {
+            List<LogEntryProto> entries = new ArrayList<>();
+            boolean complete = readSegment(segment, entries);
+            for (LogEntryProto entry : entries) {
+                end = appendEntry(end, entry);
+            }
+            end = new LogEnd(end.term(), end.index(), end.state(), end.torn() || !complete);
+        }
+        return end;
+    }
+
+    private List<LogSegmentPath> listSegments() throws IOException {
+        return listFiles(getLogDirectory()).stream()
                 .map(LogSegmentPath::matchLogSegment)
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
                 .toList();
-        for (LogSegmentPath segment : segments) {
-            List<LogEntryProto> entries = new ArrayList<>();
-            boolean open = segment.getPath().getFileName().toString().contains("inprogress");
+    }
+
+    /** Adds the entries of {@code segment} to {@code entries}. Returns false if it is open and ends in a torn write. */
+    private static boolean readSegment(LogSegmentPath segment, List<LogEntryProto> entries) throws IOException {
+        Path file = segment.getPath();
+        try {
             LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
+                    file.toFile(),
                     segment.getStartEnd(),
                     RaftMember.MAX_ENTRY_SIZE,
-                    open ? CorruptionPolicy.WARN_AND_RETURN : CorruptionPolicy.EXCEPTION,
+                    CorruptionPolicy.EXCEPTION,
                     null,
                     entries::add);
-            for (LogEntryProto entry : entries) {
-                end = appendEntry(end, entry);
+            return true;
+        } catch (FileSystemException | FileNotFoundException e) {
+            throw e;
+        } catch (IOException | IllegalStateException e) {
+            // Ratis reports read errors and wrong content alike; a read error recurs here.
+            try (InputStream content = Files.newInputStream(file)) {
+                content.transferTo(OutputStream.nullOutputStream());
             }
+            if (e instanceof IOException && file.getFileName().toString().contains("inprogress")) {
+                return false;
+            }
+            throw new CorruptionException(file + " is corrupt: " + e, e);
         }
-        return end;
     }
 
     private static LogEnd appendEntry(LogEnd end, LogEntryProto entry) throws IOException {
@@ -139,11 +232,11 @@ record GroupStorage(Path directory, GroupOrigin origin) {
             return end;
         }
         if (entry.getIndex() != end.index() + 1) {
-            throw new IOException("the log skips from index " + end.index() + " to " + entry.getIndex());
+            throw new CorruptionException("the log skips from index " + end.index() + " to " + entry.getIndex(), null);
         }
         ReplicatedState next =
                 entry.hasStateMachineLogEntry() ? PolicyStateMachine.applyEntry(end.state(), entry) : null;
-        return new LogEnd(entry.getTerm(), entry.getIndex(), next == null ? end.state() : next);
+        return new LogEnd(entry.getTerm(), entry.getIndex(), next == null ? end.state() : next, end.torn());
     }
 
     private static TermIndex parseSnapshotEnd(Path snapshot) {
@@ -151,11 +244,12 @@ record GroupStorage(Path directory, GroupOrigin origin) {
     }
 
     private static List<Path> listFiles(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            return List.of();
-        }
         try (Stream<Path> files = Files.list(directory)) {
             return files.toList();
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot list " + directory + ": " + e.getMessage(), e);
         }
     }
 }

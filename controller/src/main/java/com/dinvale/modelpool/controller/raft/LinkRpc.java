@@ -34,8 +34,10 @@ final class LinkRpc implements RaftServerRpc {
 
     private final PeerNetwork network;
     private final String groupId;
+    private final DiskMonitor monitor;
 
-    LinkRpc(PeerNetwork network, String groupId) {
+    LinkRpc(PeerNetwork network, String groupId, DiskMonitor monitor) {
+        this.monitor = monitor;
         this.network = network;
         this.groupId = groupId;
     }
@@ -95,6 +97,10 @@ final class LinkRpc implements RaftServerRpc {
     private ByteBuffer sendRequest(
             PeerRequest.Kind kind, RaftRpcRequestProto header, MessageLite message, Duration timeout)
             throws IOException {
+        // Without heartbeats the others elect a leader. Stepping down or closing the server would wait for the disk.
+        if (monitor.isStalled()) {
+            throw new IOException(kind + " is not sent, because the disk is stalled");
+        }
         PeerRequest.Builder request =
                 PeerRequest.newBuilder().setKind(kind).setGroupId(groupId).setBody(encodeMessage(message));
         try {

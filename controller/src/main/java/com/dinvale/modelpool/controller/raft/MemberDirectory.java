@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The addresses of the other controllers, and what they last said about themselves. Thread-safe. */
 final class MemberDirectory {
@@ -24,8 +24,11 @@ final class MemberDirectory {
     private final String selfId;
     private final Map<String, Address> configuredPeers;
     private final PeerNetwork network;
-    private final Map<String, MemberStatus> lastStatuses = new ConcurrentHashMap<>();
+    private final Map<String, String> linkAddresses = new ConcurrentHashMap<>();
+    private final Map<String, Answer> lastAnswers = new ConcurrentHashMap<>();
     private volatile Map<String, Address> addresses = Map.of();
+
+    private record Answer(long incarnation, long pollNanos) {}
 
     MemberDirectory(String selfId, Map<String, Address> configuredPeers, PeerNetwork network) {
         this.selfId = selfId;
@@ -39,14 +42,13 @@ final class MemberDirectory {
         Map<String, Address> next = new TreeMap<>(configuredPeers);
         members.forEach(member -> next.putIfAbsent(member.getId(), Address.parseAddress(member.getRaftAddress())));
         addresses = Map.copyOf(next);
-        lastStatuses.keySet().retainAll(next.keySet());
         next.remove(selfId);
         network.setPeers(next);
     }
 
-    /** Links to {@code members} too. */
+    /** Links to {@code members} too. A known id keeps its address. */
     void addMembers(List<ControllerMember> members) {
-        setMembers(Stream.concat(members.stream(), describeMembers(addresses.keySet()).stream())
+        setMembers(Stream.concat(describeMembers(addresses.keySet()).stream(), members.stream())
                 .toList());
     }
 
@@ -70,9 +72,26 @@ final class MemberDirectory {
         return describeMembers(configuredPeers.keySet());
     }
 
-    @Nullable
-    MemberStatus findLastStatus(String id) {
-        return lastStatuses.get(id);
+    ControllerMember getSelf() {
+        return describeMembers(List.of(selfId)).getFirst();
+    }
+
+    void recordLinkAddress(MemberStatus status) {
+        linkAddresses.put(status.getId(), status.getLinkAddress());
+    }
+
+    /** Returns an empty string if the address is unknown. */
+    String getLinkAddress(String id) {
+        return linkAddresses.getOrDefault(id, "");
+    }
+
+    /** Returns the incarnation of each controller that has answered the last poll, if that was recent. */
+    Map<String, Long> getIncarnations() {
+        return lastAnswers.entrySet().stream()
+                .filter(entry -> System.nanoTime() - entry.getValue().pollNanos()
+                        < RAFT.callTimeout().toNanos())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().incarnation(), (_, later) -> later));
     }
 
     /**
@@ -81,6 +100,7 @@ final class MemberDirectory {
      */
     Map<String, MemberStatus> pollStatuses(RaftGroupSpec ownGroup) {
         Map<String, MemberStatus> answers = new ConcurrentHashMap<>();
+        long pollNanos = System.nanoTime();
         CompletableFuture<?>[] calls = addresses.keySet().stream()
                 .filter(id -> !id.equals(selfId))
                 .map(id -> network.sendCall(
@@ -93,11 +113,12 @@ final class MemberDirectory {
                             MemberStatus status = Futures.parseBody(MemberStatus.parser(), body);
                             if (status.getId().equals(id)) {
                                 answers.put(id, status);
-                                lastStatuses.put(id, status);
+                                lastAnswers.put(id, new Answer(status.getIncarnation(), pollNanos));
                             }
                         }))
                 .toArray(CompletableFuture[]::new);
         CompletableFuture.allOf(calls).exceptionally(_ -> null).join();
+        lastAnswers.keySet().retainAll(answers.keySet());
         return new HashMap<>(answers);
     }
 }

@@ -9,17 +9,22 @@ import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,20 +39,34 @@ public final class MemberSupervisor implements AutoCloseable {
     static final Comparator<RaftGroupSpec> GROUP_ORDER =
             Comparator.comparingLong(RaftGroupSpec::getEpoch).thenComparing(RaftGroupSpec::getGroupId);
 
+    /** Of two groups of one epoch, one that has run takes precedence over that of an interrupted restore. */
+    static final Comparator<MemberStatus> EPOCH_ORDER = Comparator.comparingLong(
+                    (MemberStatus status) -> status.getGroup().getEpoch())
+            .thenComparing(RecoveryRule::hasHistory)
+            .thenComparing(MemberStatus::getGroup, GROUP_ORDER);
+
+    /** If Ratis rejects a log this often although the disk passes its check each time, the log is damaged. */
+    private static final int MAX_FAILED_STARTS = 2;
+
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
 
     private final MemberStatus identity;
-    private final Path dataDirectory;
+    private final DiskMonitor monitor;
+    private final MemberStorage storage;
+    private final OriginFilter originFilter;
     private final PeerNetwork network;
     private final MemberDirectory directory;
     private final long startNanos = System.nanoTime();
     /** Guards every transition; fair, so that an operator's request acquires it between two polls. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    private volatile @Nullable GroupStorage storage;
     private volatile @Nullable RaftMember member;
-    /** What this member reports while its Raft server is stopped. */
-    private volatile MemberStatus stoppedStatus = MemberStatus.getDefaultInstance();
+    /** The Raft server is being started, so the others must count it as running. */
+    private volatile boolean starting;
+
+    private volatile boolean restoring;
+    /** The leader in the last poll, for a controller whose own Raft server is stopped. */
+    private volatile String polledLeaderId = "";
 
     private volatile String waitCause = "starting";
     private volatile long barrierIndex = -1;
@@ -59,21 +78,24 @@ public final class MemberSupervisor implements AutoCloseable {
     private long suspensionEndNanos = startNanos;
     private long catchUpStartNanos;
     private long catchUpIndex;
+    private int failedStartCount;
 
     /** {@code identity} has the id and the advertised addresses. {@code peers} includes this controller. */
     public MemberSupervisor(
             MemberStatus identity, Path dataDirectory, Map<String, Address> peers, PeerNetwork network) {
-        this.identity = identity;
-        this.dataDirectory = dataDirectory;
+        this.identity = identity.toBuilder()
+                .setIncarnation(new SecureRandom().nextLong())
+                .build();
         this.network = network;
         directory = new MemberDirectory(identity.getId(), peers, network);
-        GroupStorage found = GroupStorage.findNewest(dataDirectory);
-        if (found != null) {
-            openStorage(found);
-        }
+        originFilter = new OriginFilter(directory.getSelf(), network);
+        monitor = new DiskMonitor(dataDirectory);
+        storage = new MemberStorage(dataDirectory, monitor);
+        directory.setMembers(getStoredGroup().getMembersList());
     }
 
     public void start() {
+        monitor.start();
         Thread thread = Thread.ofPlatform().name("supervisor").daemon().start(() -> {
             while (!closed) {
                 lock.lock();
@@ -101,16 +123,37 @@ public final class MemberSupervisor implements AutoCloseable {
     }
 
     public MemberStatus getStatus() {
+        // Read first, so that a status without it has the restore's epoch.
+        boolean restoreActive = restoring;
         RaftMember running = member;
-        return (running == null ? stoppedStatus.toBuilder() : running.createStatus())
-                .mergeFrom(identity)
+        MemberStatus stored = storage.getStatus();
+        MemberStatus.Builder status = running == null ? stored.toBuilder() : running.createStatus();
+        if (running != null && RecoveryRule.LOG_ORDER.compare(status.build(), stored) < 0) {
+            // Without a leader, the entries of the log are not applied.
+            status.setLastTerm(stored.getLastTerm()).setLastIndex(stored.getLastIndex());
+        }
+        if (starting || member != null) {
+            status.setPhase(MemberStatus.Phase.RUNNING);
+        }
+        return status.mergeFrom(identity)
                 .setEpochStarting(epochStarting)
+                .setRestoring(restoreActive)
+                .setStorageFailure(storage.reportFailure())
+                .putAllPeerIncarnations(directory.getIncarnations())
                 .setNotReadyCause(getNotReadyCause())
                 .build();
     }
 
+    private RaftGroupSpec getStoredGroup() {
+        return storage.getStatus().getGroup();
+    }
+
     /** Returns an empty string if this member has caught up with a leader. */
     public String getNotReadyCause() {
+        String storageFailure = storage.reportFailure();
+        if (!storageFailure.isEmpty()) {
+            return storageFailure;
+        }
         RaftMember running = member;
         if (running == null) {
             return waitCause;
@@ -129,16 +172,24 @@ public final class MemberSupervisor implements AutoCloseable {
     /** Returns the link address of the leader; empty if it is unknown or this controller. */
     public String getLeaderLinkAddress() {
         RaftMember running = member;
-        MemberStatus leader = running == null ? null : directory.findLastStatus(running.getLeaderId());
-        return leader == null ? "" : leader.getLinkAddress();
+        String leaderId = running == null ? polledLeaderId : running.getLeaderId();
+        return leaderId.equals(identity.getId()) ? "" : directory.getLinkAddress(leaderId);
+    }
+
+    /** Returns the known link addresses of the members of {@code group}. */
+    public List<String> listLinkAddresses(RaftGroupSpec group) {
+        return group.getMembersList().stream()
+                .map(other -> directory.getLinkAddress(other.getId()))
+                .filter(address -> !address.isEmpty())
+                .toList();
     }
 
     GroupStorage requireStorage() {
-        GroupStorage current = storage;
-        if (current == null) {
-            throw new OperationFailedException("the disk is empty");
-        }
-        return current;
+        return storage.requireGroup();
+    }
+
+    PeerNetwork getNetwork() {
+        return network;
     }
 
     MemberDirectory getDirectory() {
@@ -147,18 +198,65 @@ public final class MemberSupervisor implements AutoCloseable {
 
     /** Returns the status of every controller that answers, this one included. */
     Map<String, MemberStatus> pollStatuses() {
-        Map<String, MemberStatus> statuses = directory.pollStatuses(getStatus().getGroup());
+        Collection<MemberStatus> answers =
+                directory.pollStatuses(getStoredGroup()).values();
+        GroupStorage own = storage.findGroup();
+        Map<String, MemberStatus> statuses =
+                originFilter.filterStatuses(getStatus(), own == null ? null : own.origin(), answers);
         statuses.put(identity.getId(), getStatus());
+        statuses.values().forEach(directory::recordLinkAddress);
         return statuses;
+    }
+
+    /** Throws if the others reach another process under this id, as they do if this one runs on a copy of its directory. */
+    void checkIdIsUnique(Map<String, MemberStatus> statuses) {
+        for (MemberStatus status : statuses.values()) {
+            if (status.getPeerIncarnationsOrDefault(identity.getId(), identity.getIncarnation())
+                    != identity.getIncarnation()) {
+                throw new OperationFailedException(status.getId() + " reaches another running controller under the id "
+                        + identity.getId() + "; a copy of a cluster needs an empty --data-dir and its own --peers");
+            }
+        }
+    }
+
+    private boolean isMemberOf(RaftGroupSpec group) {
+        return group.getMembersList().stream().anyMatch(other -> other.getId().equals(identity.getId()));
     }
 
     /** Lets a controller with an old disk and an old {@code --peers} find the current members. */
     void recordCallerGroup(RaftGroupSpec group) {
-        if (group.getEpoch() > stoppedStatus.getGroup().getEpoch()
-                && group.getMembersList().stream()
-                        .anyMatch(other -> other.getId().equals(identity.getId()))) {
+        if (group.getEpoch() > getStoredGroup().getEpoch() && isMemberOf(group)) {
             announcedGroup = group;
         }
+    }
+
+    /** Stores {@code origin} if it begins a later epoch of this cluster, with this controller as a member. */
+    void acceptOrigin(GroupOrigin origin) {
+        lock.lock();
+        try {
+            GroupStorage own = storage.findGroup();
+            if (isMemberOf(origin.getGroup())
+                    && storage.reportFailure().isEmpty()
+                    && (own == null
+                            || (own.getGroup().getEpoch() < origin.getGroup().getEpoch()
+                                    && OriginRule.isSameCluster(directory.getSelf(), own.origin(), origin, false)))) {
+                adoptOrigin(origin, false);
+            }
+        } catch (IOException e) {
+            throw new OperationFailedException(
+                    "cannot store epoch " + origin.getGroup().getEpoch() + ": " + e, e);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** While {@code active}, no member that polls this controller starts. */
+    void setRestoring(boolean active) {
+        restoring = active;
+    }
+
+    void resumeMember() {
+        runExclusively(() -> suspensionEndNanos = startNanos);
     }
 
     /** Stops the Raft server until a new epoch begins, or {@code RAFT.suspensionTimeout()} has passed. */
@@ -166,7 +264,7 @@ public final class MemberSupervisor implements AutoCloseable {
         lock.lock();
         try {
             suspensionEndNanos = System.nanoTime() + RAFT.suspensionTimeout().toNanos();
-            setWaitCause("a forced restore is under way");
+            setWaitCause(RecoveryRule.RESTORE_CAUSE);
             stopMember();
         } catch (IOException e) {
             throw new OperationFailedException("cannot stop the Raft server: " + e, e);
@@ -185,9 +283,9 @@ public final class MemberSupervisor implements AutoCloseable {
         }
     }
 
-    private void runStep() throws IOException {
-        RaftMember running = member;
-        if (running != null && running.getState().message().hasSuccessor()) {
+    /** Stops a Raft server that has handed over or failed. */
+    private void checkMember(RaftMember running) throws IOException {
+        if (running.getState().message().hasSuccessor()) {
             // Gives the reply to the change of members time to leave.
             LockSupport.parkNanos(RAFT.runningPeriod().toNanos());
             ControllerState sealed = running.getState().message();
@@ -195,20 +293,38 @@ public final class MemberSupervisor implements AutoCloseable {
                     .setGroup(sealed.getSuccessor())
                     .setState(sealed.toBuilder().clearSuccessor())
                     .build());
-        } else if (running != null && !running.getFailure().isEmpty()) {
-            waitCause = running.getFailure();
-            LOG.error("restarting the Raft server: {}", waitCause);
+        } else if (!running.getFailure().isEmpty()) {
+            storage.recordFailure(running.getFailure());
             stopMember();
-            LockSupport.parkNanos(RAFT.restartDelay().toNanos());
+        } else {
+            running.leaveAbandonedTerm();
         }
-        if (announcedGroup.getEpoch() > stoppedStatus.getGroup().getEpoch()) {
+    }
+
+    private void runStep() throws IOException {
+        if (monitor.isStalled()) {
+            return;
+        }
+        RaftMember running = member;
+        if (running == null) {
+            RaftGroupSpec knownGroup = getStoredGroup();
+            storage.checkDisk();
+            if (!knownGroup.equals(getStoredGroup())) {
+                directory.setMembers(getStoredGroup().getMembersList());
+            }
+        } else {
+            checkMember(running);
+        }
+        if (announcedGroup.getEpoch() > getStoredGroup().getEpoch()) {
             directory.addMembers(announcedGroup.getMembersList());
         }
         long pollNanos = System.nanoTime();
         Map<String, MemberStatus> statuses = pollStatuses();
         epochStarting &= statuses.values().stream()
-                .noneMatch(status ->
-                        RecoveryRule.holdsGroup(status, stoppedStatus.getGroup()) && status.getLastTerm() > 0);
+                .noneMatch(status -> RecoveryRule.holdsGroup(status, getStoredGroup()) && status.getLastTerm() > 0);
+        if (!storage.reportFailure().isEmpty()) {
+            return;
+        }
         GroupOrigin origin = selectOrigin(statuses);
         if (origin == null) {
             setWaitCause("no controller that answers has a policy; for a new cluster, run 'modelpool bootstrap';"
@@ -219,92 +335,128 @@ public final class MemberSupervisor implements AutoCloseable {
                         Objects.requireNonNull(statuses.get(identity.getId())).getLeaderId());
             }
             checkCatchUp(member);
-        } else if (pollNanos - suspensionEndNanos >= 0 || !origin.getGroup().equals(stoppedStatus.getGroup())) {
+        } else if (pollNanos - suspensionEndNanos >= 0 || !origin.getGroup().equals(getStoredGroup())) {
             statuses.put(identity.getId(), getStatus());
-            RecoveryRule.Decision decision = RecoveryRule.decideStart(
-                    identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
-            setWaitCause(decision.cause());
-            if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER) {
-                startAfterBarrier(origin, statuses);
-            } else if (decision.action() == RecoveryRule.Action.START
-                    && System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos()) {
-                startMember(origin, -1);
+            checkIdIsUnique(statuses);
+            applyRecoveryRule(origin, statuses, pollNanos);
+        }
+    }
+
+    private void applyRecoveryRule(GroupOrigin origin, Map<String, MemberStatus> statuses, long pollNanos)
+            throws IOException {
+        MemberStatus leader = findLeader(origin.getGroup(), statuses);
+        polledLeaderId = leader == null ? "" : leader.getId();
+        RecoveryRule.Decision decision =
+                RecoveryRule.decideStart(identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
+        setWaitCause(decision.cause());
+        if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER) {
+            startAfterBarrier(origin, leader);
+        } else if (decision.action() == RecoveryRule.Action.START && !storage.hasRecentFailure(pollNanos)) {
+            startMember(
+                    origin,
+                    -1,
+                    () -> System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos());
+        } else if (!isMemberOf(origin.getGroup())) {
+            offerOrigin(origin, statuses);
+        }
+    }
+
+    private static @Nullable MemberStatus findLeader(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return statuses.values().stream()
+                .filter(status ->
+                        RecoveryRule.holdsGroup(status, group) && status.getId().equals(status.getLeaderId()))
+                .max(Comparator.comparingLong(MemberStatus::getCurrentTerm))
+                .orElse(null);
+    }
+
+    private static boolean hasHistory(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return statuses.values().stream()
+                .anyMatch(status -> RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasHistory(status));
+    }
+
+    /** Sends the origin of a group that has not yet run to the members that lack it; they may not poll this controller. */
+    private void offerOrigin(GroupOrigin origin, Map<String, MemberStatus> statuses) {
+        RaftGroupSpec group = origin.getGroup();
+        List<MemberStatus> answers = group.getMembersList().stream()
+                .map(other -> statuses.get(other.getId()))
+                .filter(Objects::nonNull)
+                .toList();
+        if (answers.size() < group.getMembersCount() || hasHistory(group, statuses)) {
+            return;
+        }
+        for (MemberStatus status : answers) {
+            if (!RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasUsableStorage(status)) {
+                Futures.awaitResult(network.sendCall(
+                        status.getId(),
+                        PeerRequest.newBuilder()
+                                .setKind(PeerRequest.Kind.OFFER_ORIGIN)
+                                .setBody(origin.toByteString()),
+                        RAFT.callTimeout()));
             }
         }
     }
 
     /**
-     * Returns the newest group. If it already has a history, this member stores it only when it starts, and until then
+     * Returns the newest group. If it already has a history, a member stores it only when it starts, and until then
      * counts as one that has lost its log.
      */
     private @Nullable GroupOrigin selectOrigin(Map<String, MemberStatus> statuses) throws IOException {
-        GroupStorage own = storage;
+        GroupStorage own = storage.findGroup();
         MemberStatus newest = statuses.values().stream()
                 .filter(MemberStatus::hasGroup)
-                .max(Comparator.comparing(MemberStatus::getGroup, GROUP_ORDER))
+                .max(EPOCH_ORDER)
                 .orElse(null);
         if (newest == null) {
             return null;
         }
-        RaftGroupSpec group = newest.getGroup();
-        if (own != null
-                && (own.getGroup().equals(group)
-                        || (own.getGroup().getEpoch() == group.getEpoch() && RecoveryRule.hasHistory(getStatus())))) {
-            return own.origin();
-        }
-        GroupOrigin origin =
-                Futures.parseBody(GroupOrigin.parser(), sendCall(newest.getId(), PeerRequest.Kind.GET_ORIGIN, group));
-        if (!origin.getGroup().equals(group)) {
-            throw new OperationFailedException(newest.getId() + " has moved on from epoch " + group.getEpoch());
-        }
-        if (statuses.values().stream()
-                .anyMatch(status -> RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasHistory(status))) {
-            stopMember();
-            directory.setMembers(group.getMembersList());
-        } else if (member != null || newest.getEpochStarting()) {
+        boolean current = own != null
+                && (own.getGroup().equals(newest.getGroup())
+                        || (own.getGroup().getEpoch() == newest.getGroup().getEpoch()
+                                && RecoveryRule.hasHistory(getStatus())));
+        GroupOrigin origin = own != null && current ? own.origin() : originFilter.fetchOrigin(newest);
+        RaftGroupSpec group = origin.getGroup();
+        if (hasHistory(group, statuses)) {
+            if (own != null
+                    && !isMemberOf(group)
+                    && !(current && storage.getStatus().getEpochStarted())) {
+                // Otherwise this disk would still make a retired controller a member, or start the group a second time.
+                boolean wasStarting = current && epochStarting;
+                adoptOrigin(origin, true);
+                epochStarting = wasStarting;
+            } else if (!current) {
+                stopMember();
+                directory.setMembers(group.getMembersList());
+            }
+        } else if (!current && (member != null || newest.getEpochStarting())) {
             // The epoch can then start even if its creator restarts.
             beginEpoch(origin);
-        } else {
-            adoptOrigin(origin);
+        } else if (!current) {
+            adoptOrigin(origin, false);
         }
         return origin;
     }
 
     /** Joins a group that has only just been created, so that no later epoch exists. */
     void beginEpoch(GroupOrigin origin) throws IOException {
-        adoptOrigin(origin);
+        adoptOrigin(origin, false);
         epochStarting = true;
     }
 
-    /** Leaves the current group for that of {@code origin}. The files of earlier epochs stay on the disk. */
-    private void adoptOrigin(GroupOrigin origin) throws IOException {
+    /** Leaves the current group for that of {@code origin}; {@code started} if that has run without this controller. */
+    private void adoptOrigin(GroupOrigin origin, boolean started) throws IOException {
         stopMember();
         epochStarting = false;
         suspensionEndNanos = startNanos;
-        openStorage(GroupStorage.create(dataDirectory, origin));
+        storage.storeOrigin(origin, started);
+        directory.setMembers(origin.getGroup().getMembersList());
         LOG.info(
-                "joined epoch {} of cluster {}",
+                "{} epoch {} of cluster {}",
+                isMemberOf(origin.getGroup()) ? "joined" : "stored",
                 origin.getGroup().getEpoch(),
                 origin.getState().getPolicy().getClusterId());
     }
 
-    private void openStorage(GroupStorage opened) {
-        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(opened.getGroup());
-        try {
-            GroupStorage.LogEnd end = opened.readLogEnd();
-            status.setLastTerm(end.term())
-                    .setLastIndex(Math.max(0, end.index()))
-                    .setRevision(end.state().policy().getRevision());
-        } catch (IOException | IllegalStateException e) {
-            LOG.error("cannot read the log in {}", opened.directory(), e);
-            status.setPhase(MemberStatus.Phase.DAMAGED);
-        }
-        storage = opened;
-        stoppedStatus = status.build();
-        directory.setMembers(opened.getGroup().getMembersList());
-    }
-
-    private void startAfterBarrier(GroupOrigin origin, Map<String, MemberStatus> statuses) throws IOException {
+    private void startAfterBarrier(GroupOrigin origin, @Nullable MemberStatus leader) throws IOException {
         RaftGroupSpec group = origin.getGroup();
         // With more than three members, a candidate outside the barrier's majority may hold a vote that this member has
         // forgotten. It can add further votes only for voteTimeout, so a later barrier has seen that term.
@@ -312,48 +464,53 @@ public final class MemberSupervisor implements AutoCloseable {
                 && System.nanoTime() - startNanos < RAFT.voteTimeout().toNanos()) {
             return;
         }
-        MemberStatus leader = statuses.values().stream()
-                .filter(status ->
-                        RecoveryRule.holdsGroup(status, group) && status.getId().equals(status.getLeaderId()))
-                .max(Comparator.comparingLong(MemberStatus::getCurrentTerm))
-                .orElse(null);
         if (leader != null && leader.getNotReadyCause().isEmpty()) {
             startMember(
                     origin,
                     Futures.parseBody(
                                     Int64Value.parser(),
                                     sendCall(leader.getId(), PeerRequest.Kind.COMMIT_BARRIER, group))
-                            .getValue());
+                            .getValue(),
+                    () -> true);
         }
     }
 
-    private void startMember(GroupOrigin origin, long barrier) throws IOException {
-        if (storage == null || !storage.getGroup().equals(origin.getGroup())) {
-            adoptOrigin(origin);
+    /** Starts the Raft server, if {@code decisionValid} still holds once the others count this member as running. */
+    private void startMember(GroupOrigin origin, long barrier, BooleanSupplier decisionValid) throws IOException {
+        if (!decisionValid.getAsBoolean()) {
+            return;
         }
-        if (stoppedStatus.getPhase() == MemberStatus.Phase.DAMAGED) {
-            requireStorage().discardLog();
-            openStorage(requireStorage());
+        if (!getStoredGroup().equals(origin.getGroup())) {
+            adoptOrigin(origin, false);
         }
-        barrierIndex = barrier;
-        catchUpStartNanos = System.nanoTime();
         try {
-            member = new RaftMember(identity.getId(), requireStorage(), network);
+            // After a barrier the others hold everything, so this member can do without its log.
+            if (storage.reportFailure().isEmpty()
+                    && (storage.getStatus().getPhase() == MemberStatus.Phase.DAMAGED
+                            || (barrier >= 0 && failedStartCount >= MAX_FAILED_STARTS))) {
+                requireStorage().discardLog();
+                failedStartCount = 0;
+                storage.reloadStatus();
+            }
+            starting = true;
+            if (!decisionValid.getAsBoolean() || !storage.reportFailure().isEmpty()) {
+                return;
+            }
+            barrierIndex = barrier;
+            catchUpStartNanos = System.nanoTime();
+            member = new RaftMember(identity.getId(), requireStorage(), network, monitor);
+            failedStartCount = 0;
         } catch (IOException | RuntimeException e) {
             LOG.error("cannot start the Raft server", e);
-            // After a barrier the others hold everything, so the next attempt can do without this log.
-            if (barrier >= 0) {
-                stoppedStatus = stoppedStatus.toBuilder()
-                        .setPhase(MemberStatus.Phase.DAMAGED)
-                        .build();
-            }
-            waitCause = "cannot start the Raft server: " + e;
-            LockSupport.parkNanos(RAFT.restartDelay().toNanos());
-            throw e;
+            failedStartCount++;
+            storage.recordFailure("cannot start the Raft server: " + e);
+            return;
+        } finally {
+            starting = false;
         }
         LOG.info(
                 "started the Raft server at log index {}, {}",
-                stoppedStatus.getLastIndex(),
+                storage.getStatus().getLastIndex(),
                 barrier >= 0 ? "after the barrier at index " + barrier : "with the newest logs");
     }
 
@@ -375,7 +532,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private void stopMember() throws IOException {
         if (member != null) {
             member.close();
-            openStorage(requireStorage());
+            storage.reloadStatus();
             member = null;
         }
     }
@@ -396,6 +553,7 @@ public final class MemberSupervisor implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        monitor.close();
         RaftMember running = member;
         if (running == null) {
             return;

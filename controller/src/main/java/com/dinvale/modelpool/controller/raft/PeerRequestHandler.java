@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.raft;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -33,9 +34,10 @@ public final class PeerRequestHandler {
                 supervisor.recordCallerGroup(Futures.parseBody(RaftGroupSpec.parser(), request.getBody()));
                 yield CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
             }
-            case SUSPEND_MEMBER ->
-                CompletableFuture.runAsync(supervisor::suspendMember, Thread::startVirtualThread)
-                        .thenApply(_ -> ByteString.EMPTY);
+            case SUSPEND_MEMBER -> runBlocking(supervisor::suspendMember);
+            case RESUME_MEMBER -> runBlocking(supervisor::resumeMember);
+            case OFFER_ORIGIN ->
+                runBlocking(() -> supervisor.acceptOrigin(Futures.parseBody(GroupOrigin.parser(), request.getBody())));
             case GET_ORIGIN ->
                 CompletableFuture.completedFuture(
                         supervisor.requireStorage().origin().toByteString());
@@ -52,6 +54,10 @@ public final class PeerRequestHandler {
                 yield CompletableFuture.supplyAsync(() -> member.serveRaftRequest(request), diskExecutor);
             }
         };
+    }
+
+    private static CompletableFuture<ByteString> runBlocking(Runnable task) {
+        return CompletableFuture.runAsync(task, Thread::startVirtualThread).thenApply(_ -> ByteString.EMPTY);
     }
 
     private RaftMember requireMember(PeerRequest request) {

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** A running Ratis server. Thread-safe. */
 public final class RaftMember implements AutoCloseable {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("16MB");
+    static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("1MB");
 
     private final String id;
     private final RaftGroupSpec group;
@@ -54,15 +55,20 @@ public final class RaftMember implements AutoCloseable {
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
+    private final DiskMonitor monitor;
+    /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
+    private volatile long abandonedTerm;
 
-    RaftMember(String id, GroupStorage storage, PeerNetwork network) throws IOException {
+    RaftMember(String id, GroupStorage storage, PeerNetwork network, DiskMonitor monitor) throws IOException {
+        storage.prepareRaftDirectory();
+        this.monitor = monitor;
         this.id = id;
         this.network = network;
         group = storage.getGroup();
         stateMachine = new PolicyStateMachine(storage.origin().getState());
         RaftGroupId groupId = RaftGroupId.valueOf(UUID.fromString(group.getGroupId()));
         Parameters parameters = new Parameters();
-        parameters.put(LinkRpcType.RPC_PARAMETER, new LinkRpc(network, group.getGroupId()), LinkRpc.class);
+        parameters.put(LinkRpcType.RPC_PARAMETER, new LinkRpc(network, group.getGroupId(), monitor), LinkRpc.class);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))
                 .setGroup(RaftGroup.valueOf(
@@ -86,7 +92,7 @@ public final class RaftMember implements AutoCloseable {
         }
     }
 
-    private static RaftProperties createProperties(GroupStorage storage) {
+    private static RaftProperties createProperties(GroupStorage storage) throws IOException {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
         RaftServerConfigKeys.setStorageDir(
@@ -105,13 +111,15 @@ public final class RaftMember implements AutoCloseable {
 
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 1024));
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
-        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_SIZE);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_SIZE);
         // Entries that record the commit index would double the fsyncs.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-        // GroupStorage.readLogEnd has checked the closed segments; this drops a torn write in the open one.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // This drops a torn write. It would also take a transient I/O error for one, and truncate the log there.
+        if (storage.readLogEnd().torn()) {
+            RaftServerConfigKeys.Log.setCorruptionPolicy(
+                    properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        }
 
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, RAFT.entriesPerSnapshot());
@@ -138,19 +146,30 @@ public final class RaftMember implements AutoCloseable {
     /** Returns the id of the leader as far as this member knows; empty if it knows none. */
     public String getLeaderId() {
         RaftPeerId leader = division.getInfo().getLeaderId();
-        return leader == null ? "" : leader.toString();
+        return leader == null || monitor.isStalled() ? "" : leader.toString();
     }
 
     /** Returns the term in which this member leads and has applied all earlier entries, or 0. */
     public long getLeadingTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
+        if (info.isLeader() && monitor.isStalled()) {
+            abandonedTerm = term;
+        }
         return info.isAlive()
+                        && term != abandonedTerm
                         && info.isLeaderReady()
                         && info.getCurrentTerm() == term
                         && !getState().message().hasSuccessor()
                 ? term
                 : 0;
+    }
+
+    /** Gives up the leadership of an abandoned term, which no other member may have taken. */
+    void leaveAbandonedTerm() {
+        if (division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == abandonedTerm) {
+            transferLeadership(null);
+        }
     }
 
     /** Returns why the server must be restarted; empty if it works. */

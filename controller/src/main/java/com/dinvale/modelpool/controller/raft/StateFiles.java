@@ -9,10 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Durable files that hold a CRC-32C and one message. */
 final class StateFiles {
     private StateFiles() {}
+
+    /** A file was read without an I/O error, and its content is wrong. */
+    static final class CorruptionException extends IOException {
+        CorruptionException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
 
     static void writeMessage(Path file, MessageLite message) throws IOException {
         byte[] body = message.toByteArray();
@@ -31,7 +39,7 @@ final class StateFiles {
     static <T> T readMessage(Path file, Parser<T> parser) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         if (content.remaining() < Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
-            throw new IOException(file + " does not match its checksum");
+            throw new CorruptionException(file + " does not match its checksum", null);
         }
         return parser.parseFrom(content);
     }

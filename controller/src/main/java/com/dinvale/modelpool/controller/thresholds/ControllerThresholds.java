@@ -30,6 +30,8 @@ public final class ControllerThresholds {
             /* waitingPeriod= */ Duration.ofMillis(40),
             /* runningPeriod= */ Duration.ofMillis(400),
             /* restartDelay= */ Duration.ofSeconds(3),
+            /* diskProbePeriod= */ Duration.ofSeconds(1),
+            /* diskStallTimeout= */ Duration.ofSeconds(5),
             /* catchUpTimeout= */ Duration.ofSeconds(3),
             /* suspensionTimeout= */ Duration.ofSeconds(15),
             /* epochTimeout= */ Duration.ofSeconds(30),
@@ -95,7 +97,10 @@ public final class ControllerThresholds {
      * @param waitingPeriod the period of the supervisor's checks while the member has no server or no link to its
      *     leader
      * @param runningPeriod that period otherwise
-     * @param restartDelay a server that has failed is started again after this long
+     * @param restartDelay a disk that has failed is tried again after this long. It exceeds twice {@code pollTimeout},
+     *     so that by then no member acts on an earlier report of the failure
+     * @param diskProbePeriod the period of the write that detects a stalled disk
+     * @param diskStallTimeout a member whose disk takes longer for that write leaves the group to the others
      * @param catchUpTimeout a member that is behind and gets no entry for this long asks the leader to step down
      * @param suspensionTimeout outlasts the calls with which a forced restore reads the logs
      * @param epochTimeout a bootstrap or a forced restore waits this long for its epoch to have a leader
@@ -114,6 +119,8 @@ public final class ControllerThresholds {
             Duration waitingPeriod,
             Duration runningPeriod,
             Duration restartDelay,
+            Duration diskProbePeriod,
+            Duration diskStallTimeout,
             Duration catchUpTimeout,
             Duration suspensionTimeout,
             Duration epochTimeout,

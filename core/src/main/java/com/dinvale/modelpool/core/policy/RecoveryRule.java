@@ -3,12 +3,16 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted controller may start its Raft server. It cannot know whether its disk is current, and Raft
@@ -22,12 +26,16 @@ import java.util.stream.Stream;
  *
  * <p>The list of members is itself on that disk, and may be of an earlier epoch. So the second way also needs an answer
  * from every configured peer, unless a running process has just seen the epoch being created.
+ *
+ * <p>A member that cannot use its disk is passed over, unless its log is known to be newer than all others.
  */
 public final class RecoveryRule {
-    private static final Comparator<MemberStatus> NEWEST_FIRST = Comparator.comparingLong(MemberStatus::getLastTerm)
-            .thenComparingLong(MemberStatus::getLastIndex)
-            .reversed()
-            .thenComparing(MemberStatus::getId);
+    public static final String RESTORE_CAUSE = "a forced restore is under way";
+
+    public static final Comparator<MemberStatus> LOG_ORDER =
+            Comparator.comparingLong(MemberStatus::getLastTerm).thenComparingLong(MemberStatus::getLastIndex);
+    private static final Comparator<MemberStatus> NEWEST_FIRST =
+            LOG_ORDER.reversed().thenComparing(MemberStatus::getId);
 
     private RecoveryRule() {}
 
@@ -49,9 +57,13 @@ public final class RecoveryRule {
         return status.getGroup().getGroupId().equals(group.getGroupId());
     }
 
-    /** Returns whether the member may have taken part in its group. */
+    /** Returns whether the controller may have taken part in its group, or knows that others have. */
     public static boolean hasHistory(MemberStatus status) {
-        return status.getPhase() != MemberStatus.Phase.WAITING || status.getLastTerm() > 0;
+        return status.getPhase() != MemberStatus.Phase.WAITING || status.getLastTerm() > 0 || status.getEpochStarted();
+    }
+
+    public static boolean hasUsableStorage(MemberStatus status) {
+        return status.getStorageFailure().isEmpty();
     }
 
     /**
@@ -97,14 +109,12 @@ public final class RecoveryRule {
                     Action.WAIT,
                     selfId + " is not one of the members " + ids + "; add it with 'modelpool members add'");
         }
-        int majority = getMajority(group);
+        if (statuses.values().stream().anyMatch(MemberStatus::getRestoring)) {
+            return new Decision(Action.WAIT, RESTORE_CAUSE);
+        }
         List<MemberStatus> answers =
                 ids.stream().map(statuses::get).filter(Objects::nonNull).toList();
-        List<MemberStatus> holders = answers.stream()
-                .filter(status -> holdsGroup(status, group) && status.getPhase() != MemberStatus.Phase.DAMAGED)
-                .toList();
-        long runningCount = countRunningMembers(group, statuses);
-        if (runningCount >= majority) {
+        if (isMajorityRunning(group, statuses)) {
             return new Decision(
                     Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
         }
@@ -118,7 +128,7 @@ public final class RecoveryRule {
                             + " may hold the only copy of an acknowledged change; start them, or see 'modelpool snapshot restore --force'");
         }
         List<String> silentPeerIds = peerIds.stream()
-                .filter(id -> !statuses.containsKey(id))
+                .filter(id -> !ids.contains(id) && !hasKnownGroup(statuses.get(id)))
                 .sorted()
                 .toList();
         if (!silentPeerIds.isEmpty()
@@ -127,10 +137,24 @@ public final class RecoveryRule {
             return new Decision(
                     Action.WAIT,
                     "--peers has " + silentPeerIds + ", which may be members of a later epoch than " + group.getEpoch()
-                            + "; start them, or remove them from --peers if they are gone for good");
+                            + "; start them, or remove them from --peers if they are gone for good"
+                            + describeFailures(statuses.values()));
         }
+        return decideFirstStart(selfId, group, answers, getMajority(group) - countRunningMembers(group, statuses));
+    }
+
+    private static boolean hasKnownGroup(@Nullable MemberStatus status) {
+        return status != null && (status.hasGroup() || hasUsableStorage(status));
+    }
+
+    /** Selects the {@code missingCount} members that complete a majority. {@code answers} has every member's status. */
+    private static Decision decideFirstStart(
+            String selfId, RaftGroupSpec group, List<MemberStatus> answers, long missingCount) {
+        List<MemberStatus> holders = answers.stream()
+                .filter(status -> holdsGroup(status, group) && status.getPhase() != MemberStatus.Phase.DAMAGED)
+                .toList();
         List<String> lostIds = answers.stream()
-                .filter(status -> !holders.contains(status))
+                .filter(status -> !holders.contains(status) && hasUsableStorage(status))
                 .map(MemberStatus::getId)
                 .toList();
         if (!lostIds.isEmpty()
@@ -138,7 +162,7 @@ public final class RecoveryRule {
                 && answers.stream().noneMatch(status -> status.getPhase() == MemberStatus.Phase.DAMAGED)) {
             return new Decision(Action.WAIT, "waiting for " + lostIds + " to join epoch " + group.getEpoch());
         }
-        if (lostIds.size() >= majority) {
+        if (lostIds.size() >= getMajority(group)) {
             return new Decision(
                     Action.WAIT,
                     "a majority, " + lostIds + ", has lost its log, so an acknowledged change may be missing;"
@@ -146,15 +170,35 @@ public final class RecoveryRule {
         }
         List<String> startingIds = Stream.concat(
                         holders.stream()
-                                .filter(status -> status.getPhase() == MemberStatus.Phase.WAITING)
+                                .filter(status ->
+                                        status.getPhase() == MemberStatus.Phase.WAITING && hasUsableStorage(status))
                                 .sorted(NEWEST_FIRST)
                                 .map(MemberStatus::getId),
                         lostIds.stream())
-                .limit(majority - runningCount)
+                .limit(missingCount)
                 .toList();
+        if (startingIds.size() < missingCount || answers.size() - holders.size() >= getMajority(group)) {
+            return new Decision(Action.WAIT, "too few members can use their logs" + describeFailures(answers));
+        }
+        MemberStatus newest = Collections.max(holders, LOG_ORDER.thenComparing(RecoveryRule::hasUsableStorage));
+        if (!hasUsableStorage(newest)) {
+            return new Decision(
+                    Action.WAIT,
+                    newest.getId() + " may hold the only copy of an acknowledged change; repair its disk, or see"
+                            + " 'modelpool snapshot restore --force'" + describeFailures(answers));
+        }
         return startingIds.contains(selfId)
                 ? new Decision(Action.START, "its log is among the newest")
                 : new Decision(
                         Action.WAIT, "waiting for " + startingIds + ", whose logs are at least as new, to start");
+    }
+
+    /** Returns "; ID: CAUSE" for each controller that cannot use its disk. */
+    public static String describeFailures(Collection<MemberStatus> statuses) {
+        return statuses.stream()
+                .filter(status -> !hasUsableStorage(status))
+                .map(status -> "; " + status.getId() + ": " + status.getStorageFailure())
+                .sorted()
+                .collect(Collectors.joining());
     }
 }
