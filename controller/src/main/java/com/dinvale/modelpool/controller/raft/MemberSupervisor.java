@@ -369,11 +369,6 @@ public final class MemberSupervisor implements AutoCloseable {
                 .orElse(null);
     }
 
-    private static boolean hasHistory(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
-        return statuses.values().stream()
-                .anyMatch(status -> RecoveryRule.holdsGroup(status, group) && RecoveryRule.hasHistory(status));
-    }
-
     /** Sends the origin of a group that has not yet run to the members that lack it; they may not poll this controller. */
     private void offerOrigin(GroupOrigin origin, Map<String, MemberStatus> statuses) {
         RaftGroupSpec group = origin.getGroup();
@@ -381,7 +376,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 .map(other -> statuses.get(other.getId()))
                 .filter(Objects::nonNull)
                 .toList();
-        if (answers.size() < group.getMembersCount() || hasHistory(group, statuses)) {
+        if (answers.size() < group.getMembersCount() || RecoveryRule.hasHistory(group, statuses)) {
             return;
         }
         for (MemberStatus status : answers) {
@@ -415,7 +410,7 @@ public final class MemberSupervisor implements AutoCloseable {
                                 && RecoveryRule.hasHistory(getStatus())));
         GroupOrigin origin = own != null && current ? own.origin() : originFilter.fetchOrigin(newest);
         RaftGroupSpec group = origin.getGroup();
-        if (hasHistory(group, statuses)) {
+        if (RecoveryRule.hasHistory(group, statuses)) {
             if (own != null
                     && !isMemberOf(group)
                     && !(current && storage.getStatus().getEpochStarted())) {

@@ -62,6 +62,11 @@ public final class RecoveryRule {
         return status.getPhase() != MemberStatus.Phase.WAITING || status.getLastTerm() > 0 || status.getEpochStarted();
     }
 
+    /** Returns whether {@code group} may have run. */
+    public static boolean hasHistory(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        return statuses.values().stream().anyMatch(status -> holdsGroup(status, group) && hasHistory(status));
+    }
+
     public static boolean hasUsableStorage(MemberStatus status) {
         return status.getStorageFailure().isEmpty();
     }
@@ -140,16 +145,17 @@ public final class RecoveryRule {
                             + "; start them, or remove them from --peers if they are gone for good"
                             + describeFailures(statuses.values()));
         }
-        return decideFirstStart(selfId, group, answers, getMajority(group) - countRunningMembers(group, statuses));
+        return decideFirstStart(selfId, group, answers, statuses);
     }
 
     private static boolean hasKnownGroup(@Nullable MemberStatus status) {
         return status != null && (status.hasGroup() || hasUsableStorage(status));
     }
 
-    /** Selects the {@code missingCount} members that complete a majority. {@code answers} has every member's status. */
+    /** Selects the members that complete a majority. {@code answers} has every member's status. */
     private static Decision decideFirstStart(
-            String selfId, RaftGroupSpec group, List<MemberStatus> answers, long missingCount) {
+            String selfId, RaftGroupSpec group, List<MemberStatus> answers, Map<String, MemberStatus> statuses) {
+        long missingCount = getMajority(group) - countRunningMembers(group, statuses);
         List<MemberStatus> holders = answers.stream()
                 .filter(status -> holdsGroup(status, group) && status.getPhase() != MemberStatus.Phase.DAMAGED)
                 .toList();
@@ -157,9 +163,7 @@ public final class RecoveryRule {
                 .filter(status -> !holders.contains(status) && hasUsableStorage(status))
                 .map(MemberStatus::getId)
                 .toList();
-        if (!lostIds.isEmpty()
-                && holders.stream().noneMatch(RecoveryRule::hasHistory)
-                && answers.stream().noneMatch(status -> status.getPhase() == MemberStatus.Phase.DAMAGED)) {
+        if (!lostIds.isEmpty() && !hasHistory(group, statuses)) {
             return new Decision(Action.WAIT, "waiting for " + lostIds + " to join epoch " + group.getEpoch());
         }
         if (lostIds.size() >= getMajority(group)) {

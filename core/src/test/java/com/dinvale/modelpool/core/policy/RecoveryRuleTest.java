@@ -119,6 +119,71 @@ class RecoveryRuleTest {
     }
 
     @Test
+    void memberThatCannotWriteIsPassedOverUnlessOnlyItHasTheNewestLog() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setLastTerm(2);
+        MemberStatus lagging = status.setId("c2").build();
+        MemberStatus current = status.setId("c1").setLastIndex(5).build();
+        MemberStatus full = status.setId("c0").setStorageFailure("no space").build();
+
+        assertThat(RecoveryRule.decideStart("c2", group, Set.of(), Map.of("c0", full, "c1", current, "c2", lagging))
+                        .action())
+                .isEqualTo(Action.START);
+        assertWaits(
+                "c1",
+                group,
+                Map.of("c0", full.toBuilder().setLastIndex(6).build(), "c1", current, "c2", lagging),
+                "c0 may hold the only copy");
+        assertWaits(
+                "c2",
+                group,
+                Map.of("c0", full, "c1", full.toBuilder().setId("c1").build(), "c2", lagging),
+                "c0: no space; c1: no space");
+    }
+
+    @Test
+    void newEpochStartsWithoutAMemberThatCannotStoreIt() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus.Builder joined = MemberStatus.newBuilder().setGroup(group);
+        MemberStatus full = MemberStatus.newBuilder()
+                .setId("c0")
+                .setStorageFailure("no space")
+                .build();
+
+        assertThat(RecoveryRule.decideStart(
+                                "c2",
+                                group,
+                                Set.of(),
+                                Map.of(
+                                        "c0",
+                                        full,
+                                        "c1",
+                                        joined.setId("c1").build(),
+                                        "c2",
+                                        joined.setId("c2").build()))
+                        .action())
+                .isEqualTo(Action.START);
+    }
+
+    @Test
+    void noMemberStartsWhileARestoreThatHasReadTheLogsIsDelayed() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setLastTerm(2);
+
+        assertWaits(
+                "c0",
+                group,
+                Map.of(
+                        "c0",
+                        status.setId("c0").build(),
+                        "c1",
+                        status.setId("c1").build(),
+                        "c2",
+                        status.setId("c2").setRestoring(true).build()),
+                "a forced restore is under way");
+    }
+
+    @Test
     void storedGroupNeedsEveryConfiguredPeerUnlessItWasJustCreated() {
         RaftGroupSpec group = createGroup(1);
         Set<String> peerIds = Set.of("c0", "c1", "c2");

@@ -1,0 +1,120 @@
+package com.dinvale.modelpool.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One unusable disk does not stop a healthy majority, and only wrong content makes a log damaged. */
+class DiskFailureTest {
+    private ControllerGroup group;
+
+    @BeforeEach
+    void createGroup(@TempDir Path directory) {
+        group = new ControllerGroup(directory);
+    }
+
+    @AfterEach
+    void closeGroup() {
+        group.close();
+    }
+
+    @Test
+    void memberWithoutItsTermFileIsPassedOverAndCatchesUp() throws IOException {
+        group.createCluster(1, "a", "b", "c");
+        group.stopCluster("a", "b", "c");
+        Files.write(group.findFile("a", "raft-meta"), new byte[0]);
+
+        group.startControllers("a", "b", "c");
+
+        assertThat(group.readValue("b")).isEqualTo(1);
+        assertThat(group.readValue("a")).isEqualTo(1);
+    }
+
+    @Test
+    void memberThatCannotStartIsPassedOver() throws IOException {
+        group.createCluster(1, "a", "b", "c");
+        group.stopCluster("a", "b", "c");
+        Path lockFile = group.findFile("a", "current").resolveSibling("in_use.lock");
+        Files.deleteIfExists(lockFile);
+        Files.createDirectories(lockFile.resolve("entry"));
+
+        group.startControllers("a", "b", "c");
+
+        assertThat(group.readValue("b")).isEqualTo(1);
+    }
+
+    /** A symbolic link to itself fails every attempt to open the file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log_inprogress.*", "log_0-.*", "origin"})
+    void transientReadErrorLosesNothing(String namePattern) throws IOException {
+        group.createCluster(1, "only");
+        group.stopControllers("only");
+        group.startController("only");
+        group.writeValue("only", 2);
+        group.stopControllers("only");
+        Path file = group.findFile("only", namePattern);
+        Path saved = Files.move(file, group.getDataDirectory("saved"));
+        Files.createSymbolicLink(file, file);
+
+        group.startController("only");
+        group.waitForCause("only", "cannot read the Raft log");
+        assertThat(group.sendRequest("only", "POST", "/v1/bootstrap", "").statusCode())
+                .isIn(409, 503);
+        Files.move(saved, file, StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(group.readValue("only")).isEqualTo(2);
+    }
+
+    @Test
+    void damagedListOfMembersIsIgnored() throws IOException {
+        group.createCluster(1, "only");
+        group.stopControllers("only");
+        Path file = group.findFile("only", "raft-meta.conf");
+        Files.writeString(
+                file,
+                Files.readString(file, StandardCharsets.ISO_8859_1).replace("only", "nnly"),
+                StandardCharsets.ISO_8859_1);
+
+        group.startController("only");
+
+        assertThat(group.readValue("only")).isEqualTo(1);
+    }
+
+    /** Opening a FIFO blocks as a write to a stalled disk does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "a,b,c"})
+    void leaderWithAStalledDiskEndsItsTermAndRecovers(String members) throws IOException, InterruptedException {
+        String[] ids = members.split(",", -1);
+        group.createCluster(1, ids);
+        String leaderId = group.findLeader("a");
+        Path fifo = group.getDataDirectory("fifo");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        Path probe = Files.move(
+                fifo, group.getDataDirectory(leaderId).resolve("write.probe"), StandardCopyOption.ATOMIC_MOVE);
+
+        group.waitForCause(leaderId, "has not completed");
+        assertThat(group.isReady(leaderId)).isFalse();
+        Stream.of(ids)
+                .filter(id -> !id.equals(leaderId))
+                .forEach(id -> assertThat(group.findLeader(id)).isNotEqualTo(leaderId));
+
+        try (FileChannel _ = FileChannel.open(probe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            Files.delete(probe);
+        }
+        assertThat(group.readValue(leaderId)).isEqualTo(1);
+    }
+}

@@ -1,0 +1,200 @@
+package com.dinvale.modelpool.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.LeaderLink;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of members and forced restores: a success is complete, a refusal changes nothing, and other clusters stay apart. */
+class MemberChangeTest {
+    private ControllerGroup group;
+
+    @BeforeEach
+    void createGroup(@TempDir Path directory) {
+        group = new ControllerGroup(directory);
+    }
+
+    @AfterEach
+    void closeGroup() {
+        group.close();
+    }
+
+    @ParameterizedTest(name = "restored from a backup: {0}")
+    @ValueSource(booleans = {false, true})
+    void laterEpochOfAnotherClusterIsNeverFollowed(boolean restoredCopy) {
+        group.createCluster(1, "original");
+        String backup = group.getJson("original", "/v1/snapshot").toString();
+        group.writeValue("original", 2);
+        group.createCluster(7, "other");
+        assertSuccess(group.sendRequest(
+                "other", "POST", "/v1/snapshot/force?accept_lost_revocations", restoredCopy ? backup : ""));
+
+        HttpResponse<String> refusal = group.changeMembers("original", List.of("other"), List.of());
+        assertThat(refusal.statusCode()).isEqualTo(409);
+        assertThat(refusal.body()).contains("holds the data of another cluster");
+        assertThat(group.readValue("original")).isEqualTo(2);
+
+        group.stopControllers("original");
+        group.startController("original", "other");
+        group.waitForCause("original", "holds the data of another cluster");
+        group.stopControllers("original");
+        group.startController("original");
+        assertThat(group.readValue("original")).isEqualTo(2);
+    }
+
+    @Test
+    void onlyControllerMayStopOnceItsReplacementIsAcknowledged() {
+        group.createCluster(1, "old");
+        group.startController("new");
+
+        assertSuccess(group.changeMembers("old", List.of("new"), List.of("old")));
+
+        assertThat(group.isReady("new")).as("readiness of the new member").isTrue();
+        group.stopControllers("old");
+        assertThat(group.readValue("new")).isEqualTo(1);
+    }
+
+    @Test
+    void retiredFollowerAcknowledgesOnlyOnceTheNewGroupRuns() {
+        group.createCluster(1, "a", "b", "c");
+        String leaderId = group.findLeader("a");
+        List<String> followerIds =
+                Stream.of("a", "b", "c").filter(id -> !id.equals(leaderId)).toList();
+
+        assertSuccess(
+                group.changeMembers(followerIds.getFirst(), List.of(), List.of(leaderId, followerIds.getFirst())));
+
+        group.stopControllers(leaderId, followerIds.getFirst());
+        assertThat(group.readValue(followerIds.getLast())).isEqualTo(1);
+    }
+
+    @Test
+    void controllerThatMissedItsRemovalStoresIt() {
+        group.createCluster(1, "a", "b", "c");
+        group.stopControllers("c");
+        group.writeValue("a", 2);
+        assertSuccess(group.changeMembers("a", List.of(), List.of("c")));
+        group.writeValue("a", 3);
+
+        group.startController("c", "a", "b");
+
+        ControllerGroup.waitUntil(
+                "c to store the epoch",
+                () -> group.getJson("c", "/v1/members").findValuesAsString("id").equals(List.of("a", "b")));
+    }
+
+    @Test
+    void retiredControllerNeverStartsItsSuccessorASecondTime() throws IOException {
+        group.createCluster(1, "old");
+        group.startController("new", "old");
+        assertSuccess(group.changeMembers("old", List.of("new"), List.of("old")));
+        group.writeValue("new", 2);
+        // A refused restore runs between two of the retired controller's polls.
+        assertThat(group.sendRequest("old", "POST", "/v1/snapshot/force", "").statusCode())
+                .isEqualTo(409);
+
+        group.stopControllers("new", "old");
+        FileUtils.deleteFully(group.getDataDirectory("new"));
+        group.startControllers("new", "old");
+
+        group.waitForCause("new", "has lost its log");
+    }
+
+    @Test
+    void nodeFollowsTheLeaderAfterAllItsControllersAreReplaced() {
+        group.createCluster(1, "old");
+        group.startController("new", "old");
+        Set<String> leaderIds = ConcurrentHashMap.newKeySet();
+        try (NodeLoop loop = new NodeLoop("worker")) {
+            loop.callAndWait(() -> new LeaderLink(
+                    new Transport(loop, Security.LOOPBACK),
+                    List.of(group.getLinkAddress("old")),
+                    new LeaderLink.Listener() {
+                        @Override
+                        public NodeHello createHello() {
+                            return NodeHello.newBuilder()
+                                    .setNodeId("worker")
+                                    .setWorker(WorkerSpec.getDefaultInstance())
+                                    .build();
+                        }
+
+                        @Override
+                        public long getPolicyRevision() {
+                            return 0;
+                        }
+
+                        @Override
+                        public void onWelcome(Welcome welcome) {
+                            leaderIds.add(welcome.getLeaderId());
+                        }
+
+                        @Override
+                        public void onLeaderMessage(ControllerMessage message) {}
+                    }));
+            ControllerGroup.waitUntil("a session", () -> leaderIds.contains("old"));
+
+            assertSuccess(group.changeMembers("old", List.of("new"), List.of("old")));
+            group.readValue("new");
+            group.stopControllers("old");
+            ControllerGroup.waitUntil("a session with the new leader", () -> leaderIds.remove("new"));
+
+            group.stopControllers("new");
+            group.startController("new");
+            ControllerGroup.waitUntil("a session after its restart", () -> leaderIds.contains("new"));
+        }
+    }
+
+    @Test
+    void restoreThatIsRefusedForItsEpochLeavesTheMembersRunning() {
+        group.createCluster(1, "only");
+
+        assertThat(group.sendRequest("only", "POST", "/v1/snapshot/force?epoch=8192", "")
+                        .statusCode())
+                .isEqualTo(400);
+
+        assertThat(group.isReady("only")).as("readiness after the refusal").isTrue();
+    }
+
+    @Test
+    void copyOfADataDirectoryCannotForceAnEpochOnTheOriginal(@TempDir Path copyDirectory) throws IOException {
+        group.createCluster(1, "a", "b", "c");
+        try (ControllerGroup copy = new ControllerGroup(copyDirectory)) {
+            group.stopControllers("a");
+            Files.move(group.getDataDirectory("a"), copy.getDataDirectory("a"));
+            group.startController("a", "b", "c");
+            ControllerGroup.waitUntil("a to catch up", () -> group.isReady("a"));
+            copy.startController("a");
+
+            assertThat(copy.sendRequest("a", "POST", "/v1/snapshot/force", "").body())
+                    .contains("another running controller");
+
+            assertThat(group.writeValue("b", 2)).isLessThan(1L << ReplicatedState.EPOCH_SHIFT);
+        }
+    }
+
+    private static void assertSuccess(HttpResponse<String> response) {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    }
+}

@@ -1,0 +1,134 @@
+package com.dinvale.modelpool.controller.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dinvale.modelpool.api.proto.AdminToken;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.Revocation;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.GatewayPoll;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a forced restore takes from a backup, and from the gateways. */
+class ForcedRestoreTest {
+    private static final HistoryEntry ENTRY =
+            HistoryEntry.newBuilder().setSummary("entry").build();
+    private static final GatewayPoll NO_GATEWAYS = new GatewayPoll(Map.of(), List.of());
+
+    private ReplicatedState backup;
+    private ReplicatedState newest;
+
+    @BeforeEach
+    void createHistory() {
+        ReplicatedState state = ReplicatedState.parseState(ReplicatedState.createInitial("cluster", ENTRY));
+        state = changePolicy(
+                state,
+                state.policy().getPolicy().toBuilder()
+                        .addGateways(GatewayMember.newBuilder().setId("gateway").setLinkAddress("original:8001")),
+                "register");
+        state = approveOnly(approveOnly(state, "revoked-before"), "revoked-after");
+        backup = state.applyCommand(state.addTokenIds(StateCommand.newBuilder()
+                        .addAddedTokens(createToken("valid"))
+                        .addAddedTokens(createToken("revoked")))
+                .build());
+        state = approveOnly(backup, "current");
+        newest = state.applyCommand(state.addTokenIds(StateCommand.newBuilder().addRemovedTokens("revoked"))
+                .build());
+    }
+
+    @Test
+    void backupNeedsReapproveAfterARestoreWithoutAFile() {
+        ReplicatedState recovered = restoreWithoutFile();
+
+        assertThatThrownBy(() -> new ForcedRestore(backup, pollGateway(recovered), false, false, false)
+                        .selectState(recovered, true))
+                .hasMessageContainingAll("revoked-after", "needs reapprove");
+    }
+
+    @Test
+    void backupBringsBackValidTokensHistoryAndRevocationsAfterARestoreWithoutAFile() {
+        ReplicatedState recovered = restoreWithoutFile();
+
+        ForcedRestore.Selection selection =
+                new ForcedRestore(backup, pollGateway(recovered), true, false, false).selectState(recovered, true);
+
+        ControllerState state = selection.state().message();
+        assertThat(state.getAdminTokensList()).containsExactly(createToken("valid"));
+        assertThat(state.getHistoryList()).containsAll(backup.message().getHistoryList());
+        assertThat(state.getRevocationsList())
+                .extracting(Revocation::getDigest)
+                .containsExactly("revoked-before", "revoked-after");
+        assertThat(selection.warnings()).singleElement().asString().contains("token 'revoked' is not restored");
+    }
+
+    @Test
+    void restoreWithoutAFileNamesWhatItCannotRecover() {
+        assertThat(new ForcedRestore(null, pollGateway(newest), false, false, false)
+                        .selectState(null, false)
+                        .warnings())
+                .anyMatch(warning -> warning.contains("record of revocations"))
+                .anyMatch(warning -> warning.contains("1 of the valid tokens"));
+    }
+
+    @Test
+    void copyThatNoGatewayHasDialledGetsNoGatewayAddress() {
+        ReplicatedState copy = new ForcedRestore(backup, NO_GATEWAYS, false, false, true)
+                .selectState(null, false)
+                .state();
+
+        assertThat(copy.policy().getPolicy().getGatewaysList())
+                .containsExactly(GatewayMember.newBuilder().setId("gateway").build());
+    }
+
+    /** Includes the first change of the new leader, which drops the ids of the lost tokens from the policy. */
+    private ReplicatedState restoreWithoutFile() {
+        ReplicatedState state =
+                ReplicatedState.parseState(new ForcedRestore(null, pollGateway(newest), false, false, false)
+                        .selectState(null, false)
+                        .state()
+                        .moveToEpoch(2, ENTRY));
+        return state.applyCommand(state.addTokenIds(StateCommand.newBuilder()).build());
+    }
+
+    private static GatewayPoll pollGateway(ReplicatedState state) {
+        return new GatewayPoll(
+                Map.of("cluster", state.policy().getPolicy()),
+                List.of(new GatewayPoll.Answer(
+                        "cluster", "gateway", state.policy().getRevision())));
+    }
+
+    private static AdminToken createToken(String name) {
+        return AdminToken.newBuilder()
+                .setName(name)
+                .setTokenSha256(RootToken.hashSecret(name))
+                .build();
+    }
+
+    private static ReplicatedState approveOnly(ReplicatedState state, String digest) {
+        return changePolicy(
+                state,
+                state.policy().getPolicy().toBuilder()
+                        .clearModels()
+                        .addModels(ModelPolicy.newBuilder()
+                                .setName("triage")
+                                .setActiveDigest(digest)
+                                .addApproved(ApprovedArtifact.newBuilder().setDigest(digest))),
+                "approve " + digest);
+    }
+
+    private static ReplicatedState changePolicy(ReplicatedState state, Policy.Builder policy, String summary) {
+        return state.applyCommand(Commands.createPolicyChange(state.policy(), policy.build(), Author.ROOT, summary)
+                .build());
+    }
+}
