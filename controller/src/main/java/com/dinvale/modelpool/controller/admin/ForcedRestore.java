@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +43,8 @@ record ForcedRestore(
      */
     Selection selectState(@Nullable ReplicatedState surviving, boolean majorityRunning) {
         ReplicatedState stored = selectStoredState(surviving);
-        ReplicatedState newest = applyGatewayPolicy(stored);
-        Policy policy = newest.policy().getPolicy();
+        ReplicatedState recovered = applyGatewayPolicy(stored);
+        Policy policy = recovered.policy().getPolicy();
         List<String> warnings = new ArrayList<>();
         boolean committed = majorityRunning
                 && surviving != null
@@ -55,14 +58,34 @@ record ForcedRestore(
             }
             warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
         }
-        stored.message().getAdminTokensList().stream()
-                .filter(token -> newest.findToken(token.getTokenSha256()) == null)
-                .forEach(token -> warnings.add("token '" + token.getName()
-                        + "' is not restored, because the gateways do not list it as valid"));
+        if (policy.getRevision() > stored.policy().getRevision()) {
+            warnings.add(
+                    "the record of revocations after revision "
+                            + stored.policy().getRevision()
+                            + " is incomplete: revoked digests stay revoked, but a pool file may approve one again without --reapprove");
+        }
+        ReplicatedState newest = backup == null ? recovered : BackupMerge.mergeBackup(recovered, backup);
+        warnings.addAll(describeLostTokens(stored, newest));
         ReplicatedState selected = backup == null || keepModels
                 ? newest
                 : restoreModels(newest, backup.policy().getPolicy());
-        return new Selection(selected, selected.message().getLastRevokingRevision() > policy.getRevision(), warnings);
+        boolean revoking =
+                selected.message().getLastRevokingRevision() > newest.policy().getRevision();
+        return new Selection(selected, revoking, warnings);
+    }
+
+    private List<String> describeLostTokens(ReplicatedState stored, ReplicatedState newest) {
+        List<String> warnings = Stream.concat(Stream.of(stored), Stream.ofNullable(backup))
+                .flatMap(state -> state.message().getAdminTokensList().stream())
+                .filter(token -> newest.findToken(token.getTokenSha256()) == null)
+                .map(token -> "token '" + token.getName() + "' is not restored, because it is not known to be valid")
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (newest.message().getMissingTokenIdsCount() > 0) {
+            warnings.add(newest.message().getMissingTokenIdsCount() + " of the valid tokens are in no surviving log;"
+                    + " create them again, or restore a backup that has them with --force --keep-models");
+        }
+        return warnings;
     }
 
     private ReplicatedState selectStoredState(@Nullable ReplicatedState surviving) {
@@ -103,7 +126,8 @@ record ForcedRestore(
                     .setHistory(Commands.createHistoryEntry(
                             Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"));
         }
-        return stored.applyCommand(command.build());
+        ReplicatedState next = stored.applyCommand(command.build());
+        return command.hasPolicyUpdate() ? BackupMerge.markRecovered(next) : next;
     }
 
     private ReplicatedState restoreModels(ReplicatedState newest, Policy restored) {

@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -194,11 +194,15 @@ record GroupStorage(Path directory, GroupOrigin origin) {
     }
 
     private List<LogSegmentPath> listSegments() throws IOException {
-        return listFiles(getLogDirectory()).stream()
-                .map(LogSegmentPath::matchLogSegment)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-                .toList();
+        List<LogSegmentPath> segments = new ArrayList<>();
+        for (Path file : listFiles(getLogDirectory())) {
+            // matchLogSegment deletes an open segment that is empty, or whose size it cannot read.
+            if (file.getFileName().toString().startsWith("log_") && Files.size(file) > 0) {
+                Optional.ofNullable(LogSegmentPath.matchLogSegment(file)).ifPresent(segments::add);
+            }
+        }
+        segments.sort(Comparator.comparing(LogSegmentPath::getStartEnd));
+        return segments;
     }
 
     /** Adds the entries of {@code segment} to {@code entries}. Returns false if it is open and ends in a torn write. */

@@ -176,8 +176,12 @@ public final class MemberSupervisor implements AutoCloseable {
         return leaderId.equals(identity.getId()) ? "" : directory.getLinkAddress(leaderId);
     }
 
-    /** Returns the known link addresses of the members of {@code group}. */
-    public List<String> listLinkAddresses(RaftGroupSpec group) {
+    /** Returns the known link addresses of the members, or of their successors once those are committed. */
+    public List<String> listLinkAddresses() {
+        RaftMember running = member;
+        RaftGroupSpec group = running != null && running.getState().message().hasSuccessor()
+                ? running.getState().message().getSuccessor()
+                : getStoredGroup();
         return group.getMembersList().stream()
                 .map(other -> directory.getLinkAddress(other.getId()))
                 .filter(address -> !address.isEmpty())
@@ -376,7 +380,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 .map(other -> statuses.get(other.getId()))
                 .filter(Objects::nonNull)
                 .toList();
-        if (answers.size() < group.getMembersCount() || RecoveryRule.hasHistory(group, statuses)) {
+        if (answers.size() < group.getMembersCount() || RecoveryRule.hasGroupRun(group, statuses)) {
             return;
         }
         for (MemberStatus status : answers) {
@@ -410,7 +414,7 @@ public final class MemberSupervisor implements AutoCloseable {
                                 && RecoveryRule.hasHistory(getStatus())));
         GroupOrigin origin = own != null && current ? own.origin() : originFilter.fetchOrigin(newest);
         RaftGroupSpec group = origin.getGroup();
-        if (RecoveryRule.hasHistory(group, statuses)) {
+        if (RecoveryRule.hasGroupRun(group, statuses)) {
             if (own != null
                     && !isMemberOf(group)
                     && !(current && storage.getStatus().getEpochStarted())) {

@@ -63,7 +63,7 @@ public final class RecoveryRule {
     }
 
     /** Returns whether {@code group} may have run. */
-    public static boolean hasHistory(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+    public static boolean hasGroupRun(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         return statuses.values().stream().anyMatch(status -> holdsGroup(status, group) && hasHistory(status));
     }
 
@@ -163,7 +163,7 @@ public final class RecoveryRule {
                 .filter(status -> !holders.contains(status) && hasUsableStorage(status))
                 .map(MemberStatus::getId)
                 .toList();
-        if (!lostIds.isEmpty() && !hasHistory(group, statuses)) {
+        if (!lostIds.isEmpty() && !hasGroupRun(group, statuses)) {
             return new Decision(Action.WAIT, "waiting for " + lostIds + " to join epoch " + group.getEpoch());
         }
         if (lostIds.size() >= getMajority(group)) {

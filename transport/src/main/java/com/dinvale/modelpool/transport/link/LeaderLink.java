@@ -13,6 +13,7 @@ import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,11 +70,14 @@ public final class LeaderLink implements AutoCloseable {
     }
 
     private final Transport transport;
-    private final List<Address> controllers;
+    private final List<Address> configuredControllers;
     private final Listener listener;
     private final PauseAwareClock clock;
     private final Scheduler.Timer ticker;
     private @Nullable Session session;
+    /** The configured controllers, and the members that the last leader named. */
+    private List<Address> controllers;
+
     private int controllerIndex;
     private String lastRefusal = "";
     /** Dials in succession that opened no link. */
@@ -84,7 +88,8 @@ public final class LeaderLink implements AutoCloseable {
 
     public LeaderLink(Transport transport, List<Address> controllers, Listener listener) {
         this.transport = transport;
-        this.controllers = List.copyOf(controllers);
+        configuredControllers = List.copyOf(controllers);
+        this.controllers = configuredControllers;
         this.listener = listener;
         controllerIndex = ThreadLocalRandom.current().nextInt(controllers.size());
         clock = new PauseAwareClock(transport.getLoop()::getNanos, HEARTBEAT_NANOS);
@@ -120,6 +125,15 @@ public final class LeaderLink implements AutoCloseable {
             controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
             session = new Session(leader != null ? leader : controllers.get(controllerIndex));
             LinkProtocol.createControl().dial(transport, session.address, session);
+        }
+    }
+
+    private void recordMembers(List<String> addresses) {
+        if (!addresses.isEmpty()) {
+            controllers = Stream.concat(
+                            configuredControllers.stream(), addresses.stream().map(Address::parseAddress))
+                    .distinct()
+                    .toList();
         }
     }
 
@@ -169,6 +183,7 @@ public final class LeaderLink implements AutoCloseable {
                 case WELCOME -> {
                     welcomed = true;
                     backoffExponent = 0;
+                    recordMembers(message.getWelcome().getControllerAddressesList());
                     LOG.info(
                             "connected to leader {} in term {}",
                             message.getWelcome().getLeaderId(),
@@ -195,6 +210,9 @@ public final class LeaderLink implements AutoCloseable {
                     && !redirect.getErrorMessage().equals(lastRefusal)) {
                 lastRefusal = redirect.getErrorMessage();
                 LOG.error("the controller refuses this node: {}", lastRefusal);
+            }
+            if (welcomed) {
+                recordMembers(redirect.getControllerAddressesList());
             }
             String leader = redirect.getLeaderAddress();
             endSession(leader.isEmpty() ? null : Address.parseAddress(leader), "redirected");
