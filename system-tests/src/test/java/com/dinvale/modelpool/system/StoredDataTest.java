@@ -36,7 +36,7 @@ class StoredDataTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = "0.2.1")
+    @ValueSource(strings = {"0.2.1", "0.3.0"})
     void clusterAndBackupOpenWhole(String release) throws IOException {
         extractArchive("/releases/" + release + ".zip");
         JsonNode expected = JsonMapper.shared().readTree(directory.resolve("expected.json"));
