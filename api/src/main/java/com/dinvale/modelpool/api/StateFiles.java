@@ -17,7 +17,7 @@ public final class StateFiles {
 
     /** A file was read without an I/O error, and its content is wrong. */
     public static final class CorruptionException extends IOException {
-        CorruptionException(String message, @Nullable Throwable cause) {
+        public CorruptionException(String message, @Nullable Throwable cause) {
             super(message, cause);
         }
     }

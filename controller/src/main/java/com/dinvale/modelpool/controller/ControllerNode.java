@@ -109,7 +109,7 @@ public final class ControllerNode implements RunningNode {
                 .listen(
                         transport,
                         node.getListenAddress(settings.linkPort()),
-                        () -> new NodeConnection(loop, this::handleHello));
+                        () -> new NodeConnection(loop, this::handleHello, supervisor::listLinkAddresses));
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
                 node.getListenAddress(node.httpPort()),

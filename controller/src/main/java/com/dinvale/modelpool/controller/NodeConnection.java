@@ -1,11 +1,8 @@
 package com.dinvale.modelpool.controller;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import com.dinvale.modelpool.api.Address;
-import com.dinvale.modelpool.api.proto.PolicyVersion;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
+import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
@@ -16,6 +13,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyRequest;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.controller.service.NodeSession;
 import com.dinvale.modelpool.core.policy.ExcerptFeed;
@@ -23,7 +21,11 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The link from one worker or gateway. It becomes a session when the leader welcomes it. */
@@ -31,6 +33,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     private final Scheduler scheduler;
     private final Consumer<NodeConnection> helloHandler;
+    private final Supplier<List<String>> controllerAddresses;
     private @Nullable Link<ControllerMessage> link;
     private Scheduler.Timer helloTimer = () -> {};
     private @Nullable SessionRegistry registry;
@@ -49,7 +52,9 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private long lastUnpausedNanos;
 
     /** {@code helloHandler} must call {@link #beginSession}, {@link #requestPolicy} or {@link #redirectNode}. */
-    NodeConnection(Scheduler scheduler, Consumer<NodeConnection> helloHandler) {
+    NodeConnection(
+            Scheduler scheduler, Consumer<NodeConnection> helloHandler, Supplier<List<String>> controllerAddresses) {
+        this.controllerAddresses = controllerAddresses;
         this.scheduler = scheduler;
         this.helloHandler = helloHandler;
     }
@@ -100,7 +105,8 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
                     "the node is a " + getRole().getLabel() + ", but its certificate is for a "
                             + certifiedRole.getLabel());
         } else if (invalidAddress.isPresent()) {
-            redirectNode("", "the node's address '" + invalidAddress.get() + "' is not HOST:PORT; check --advertise-host");
+            redirectNode(
+                    "", "the node's address '" + invalidAddress.get() + "' is not HOST:PORT; check --advertise-host");
         } else {
             helloHandler.accept(this);
         }
@@ -132,8 +138,10 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
 
     void redirectNode(String leaderAddress, String errorMessage) {
         send(ControllerMessage.newBuilder()
-                .setRedirect(
-                        Redirect.newBuilder().setLeaderAddress(leaderAddress).setErrorMessage(errorMessage))
+                .setRedirect(Redirect.newBuilder()
+                        .setLeaderAddress(leaderAddress)
+                        .setErrorMessage(errorMessage)
+                        .addAllControllerAddresses(listControllerAddresses()))
                 .build());
         close();
     }
@@ -171,7 +179,15 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     PolicyVersion getHelloVersion() {
         return hello.hasPolicyVersion()
                 ? hello.getPolicyVersion()
-                : PolicyVersion.newBuilder().setClusterId(hello.getClusterId()).setRevision(policyRevision).build();
+                : PolicyVersion.newBuilder()
+                        .setClusterId(hello.getClusterId())
+                        .setRevision(policyRevision)
+                        .build();
+    }
+
+    /** Returns the link addresses at which the node finds a leader after a change of members. */
+    List<String> listControllerAddresses() {
+        return controllerAddresses.get();
     }
 
     NodeRole getRole() {

@@ -1,15 +1,15 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.api.PolicyLineage;
-import com.dinvale.modelpool.api.proto.PolicyVersion;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.controller.service.LeaderService;
@@ -72,8 +72,10 @@ final class SessionRegistry {
         gatewayCount += connection.getRole() == NodeRole.GATEWAY ? 1 : 0;
         connection.beginSession(this);
         connection.send(ControllerMessage.newBuilder()
-                .setWelcome(
-                        Welcome.newBuilder().setLeaderId(context.getLeaderId()).setTerm(context.getTerm()))
+                .setWelcome(Welcome.newBuilder()
+                        .setLeaderId(context.getLeaderId())
+                        .setTerm(context.getTerm())
+                        .addAllControllerAddresses(connection.listControllerAddresses()))
                 .build());
         connection.sendPolicy(publisher);
         notifyServices(service -> service.onSessionOpened(connection));
@@ -90,7 +92,8 @@ final class SessionRegistry {
                     + "; restore the controllers from a backup, or restart the node to join them";
         }
         PolicyVersion version = connection.getHelloVersion();
-        if (!version.getClusterId().isEmpty() && !version.getClusterId().equals(policy.getPolicy().getClusterId())) {
+        if (!version.getClusterId().isEmpty()
+                && !version.getClusterId().equals(policy.getPolicy().getClusterId())) {
             // A restarted gateway replaces the policy of another cluster on its disk.
             version = PolicyVersion.getDefaultInstance();
         }
@@ -117,7 +120,9 @@ final class SessionRegistry {
     }
 
     void deliverMessage(NodeConnection session, NodeMessage message) {
-        if (message.hasLease() && !PolicyLineage.includesVersion(getPolicy().getPolicy(), message.getLease().getPolicyVersion())) {
+        if (message.hasLease()
+                && !PolicyLineage.includesVersion(
+                        getPolicy().getPolicy(), message.getLease().getPolicyVersion())) {
             // A peer has relayed a policy that this leader lacks. It confirms nothing, and the next hello shows it.
             session.close();
         } else if (isCurrent(session)) {

@@ -2,12 +2,22 @@ package com.dinvale.modelpool.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.transport.NodeLoop;
+import com.dinvale.modelpool.transport.Security;
+import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.link.LeaderLink;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +62,24 @@ class MemberChangeTest {
         group.stopControllers("original");
         group.startController("original");
         assertThat(group.readValue("original")).isEqualTo(2);
+    }
+
+    @Test
+    void higherEpochOfAnEarlierRestoreDoesNotReplaceALaterOne() {
+        group.createCluster(1, "a", "b", "c");
+        group.stopControllers("b", "c");
+        assertSuccess(group.sendRequest("a", "POST", "/v1/snapshot/force?accept_lost_revocations&epoch=9", ""));
+        group.stopControllers("a");
+        group.startController("b", "a", "c");
+        assertSuccess(group.sendRequest("b", "POST", "/v1/snapshot/force?accept_lost_revocations", ""));
+        group.writeValue("b", 2);
+
+        group.startController("a", "b");
+
+        group.waitForCause("a", "a forced restore has separated the two");
+        assertThat(group.changeMembers("b", List.of("a"), List.of()).statusCode())
+                .isEqualTo(409);
+        assertThat(group.readValue("b")).isEqualTo(2);
     }
 
     @Test
@@ -110,6 +138,50 @@ class MemberChangeTest {
         group.startControllers("new", "old");
 
         group.waitForCause("new", "has lost its log");
+    }
+
+    @Test
+    void nodeFollowsTheLeaderAfterAllItsControllersAreReplaced() {
+        group.createCluster(1, "old");
+        group.startController("new", "old");
+        Set<String> leaderIds = ConcurrentHashMap.newKeySet();
+        try (NodeLoop loop = new NodeLoop("worker")) {
+            loop.callAndWait(() -> new LeaderLink(
+                    new Transport(loop, Security.LOOPBACK),
+                    List.of(group.getLinkAddress("old")),
+                    new LeaderLink.Listener() {
+                        @Override
+                        public NodeHello createHello() {
+                            return NodeHello.newBuilder()
+                                    .setNodeId("worker")
+                                    .setWorker(WorkerSpec.getDefaultInstance())
+                                    .build();
+                        }
+
+                        @Override
+                        public long getPolicyRevision() {
+                            return 0;
+                        }
+
+                        @Override
+                        public void onWelcome(Welcome welcome) {
+                            leaderIds.add(welcome.getLeaderId());
+                        }
+
+                        @Override
+                        public void onLeaderMessage(ControllerMessage message) {}
+                    }));
+            ControllerGroup.waitUntil("a session", () -> leaderIds.contains("old"));
+
+            assertSuccess(group.changeMembers("old", List.of("new"), List.of("old")));
+            group.readValue("new");
+            group.stopControllers("old");
+            ControllerGroup.waitUntil("a session with the new leader", () -> leaderIds.remove("new"));
+
+            group.stopControllers("new");
+            group.startController("new");
+            ControllerGroup.waitUntil("a session after its restart", () -> leaderIds.contains("new"));
+        }
     }
 
     @Test

@@ -3,11 +3,16 @@ package com.dinvale.modelpool.controller.admin;
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.policy.BackupMerge;
+import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -43,6 +48,14 @@ record Backup(long epoch, ReplicatedState state) {
         } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
             throw new InvalidInputException("the backup's state is malformed: " + e.getMessage(), e);
         }
+    }
+
+    /** Returns the models to apply to {@code current}. Throws if the backup itself proves that it needs {@code reapprove}. */
+    List<ModelPolicy> selectModels(ReplicatedState current, boolean reapprove) {
+        List<ModelPolicy> models = state.policy().getPolicy().getModelsList();
+        new PoolChange(models, OptionalLong.empty(), true, reapprove)
+                .checkPreconditions(current.policy(), BackupMerge.listRevocations(current, state));
+        return models;
     }
 
     private static String computeChecksum(byte[] bytes) {

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.proto.ControllerState;
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -71,7 +73,9 @@ record ForcedRestore(
                 : restoreModels(newest, backup.policy().getPolicy());
         boolean revoking =
                 selected.message().getLastRevokingRevision() > newest.policy().getRevision();
-        return new Selection(selected, revoking, warnings);
+        boolean possibleCopy = stored.equals(backup)
+                && !policy.equals(gateways.policiesByCluster().get(policy.getClusterId()));
+        return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
     }
 
     private List<String> describeLostTokens(ReplicatedState stored, ReplicatedState newest) {
@@ -86,6 +90,17 @@ record ForcedRestore(
                     + " create them again, or restore a backup that has them with --force --keep-models");
         }
         return warnings;
+    }
+
+    /**
+     * A policy that only the backup has may begin a copy of a running cluster, whose gateways must not dial the original's.
+     * The ids stay, so that a fence needs the same gateways. Those of this cluster report their addresses again.
+     */
+    private static ReplicatedState clearGatewayAddresses(ReplicatedState state) {
+        ControllerState.Builder next = state.message().toBuilder();
+        next.getPolicyBuilder().getGatewaysBuilderList().forEach(GatewayMember.Builder::clearLinkAddress);
+        next.getPolicyBuilder().getPreviousGatewaysBuilderList().forEach(GatewayMember.Builder::clearLinkAddress);
+        return ReplicatedState.parseState(next.build());
     }
 
     private ReplicatedState selectStoredState(@Nullable ReplicatedState surviving) {

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -56,9 +57,7 @@ public final class StoreAccessRoutes {
 
     /** Returns the id under which the cluster registers in its store. A copy that is restored from a backup has another. */
     public static String getRegistrationId(ReplicatedState state) {
-        return state.message().getLogId().isEmpty()
-                ? state.policy().getPolicy().getClusterId()
-                : state.message().getLogId();
+        return OriginRule.getLogId(state.message());
     }
 
     public void registerRoutes(AdminRoutes routes) {

@@ -76,9 +76,10 @@ public final class EpochOperations {
                 throw new OperationFailedException(
                         "bootstrap needs every disk" + RecoveryRule.describeFailures(statuses.values()));
             }
-            return beginEpoch(
-                    createGroup(0, members),
-                    ReplicatedState.createInitial(UUID.randomUUID().toString(), entry));
+            return beginEpoch(GroupOrigin.newBuilder()
+                    .setGroup(createGroup(0, members))
+                    .setState(ReplicatedState.createInitial(UUID.randomUUID().toString(), entry))
+                    .build());
         }));
     }
 
@@ -124,7 +125,7 @@ public final class EpochOperations {
             supervisor.setRestoring(true);
             try {
                 GroupOrigin origin = originFactory.apply(suspendMembers(before));
-                return beginEpoch(origin.getGroup(), origin.getState());
+                return beginEpoch(origin);
             } catch (RuntimeException e) {
                 supervisor.resumeMember();
                 callOthers(before, PeerRequest.Kind.RESUME_MEMBER);
@@ -167,6 +168,11 @@ public final class EpochOperations {
         long epoch = Math.max(minimumEpoch, lastEpoch + 2);
         return GroupOrigin.newBuilder()
                 .setGroup(createGroup(epoch, selectUsableMembers(getMembers(), statuses)))
+                .addAllReplacedGroupIds(statuses.values().stream()
+                        .filter(MemberStatus::hasGroup)
+                        .map(status -> status.getGroup().getGroupId())
+                        .distinct()
+                        .toList())
                 .setState(state.moveToEpoch(epoch, entry).toBuilder()
                         .setLogId(
                                 surviving == null
@@ -323,13 +329,12 @@ public final class EpochOperations {
                 .build();
     }
 
-    private GroupOrigin beginEpoch(RaftGroupSpec group, ControllerState state) {
-        GroupOrigin origin =
-                GroupOrigin.newBuilder().setGroup(group).setState(state).build();
+    private GroupOrigin beginEpoch(GroupOrigin origin) {
         try {
             supervisor.beginEpoch(origin);
         } catch (IOException e) {
-            throw new OperationFailedException("cannot store epoch " + group.getEpoch() + ": " + e, e);
+            throw new OperationFailedException(
+                    "cannot store epoch " + origin.getGroup().getEpoch() + ": " + e, e);
         }
         return origin;
     }

@@ -1,10 +1,11 @@
 package com.dinvale.modelpool.controller.raft;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.StateFiles;
+import com.dinvale.modelpool.api.StateFiles.CorruptionException;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
-import com.dinvale.modelpool.controller.raft.StateFiles.CorruptionException;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;

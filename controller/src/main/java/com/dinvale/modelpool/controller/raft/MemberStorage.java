@@ -3,9 +3,10 @@ package com.dinvale.modelpool.controller.raft;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.StateFiles;
+import com.dinvale.modelpool.api.StateFiles.CorruptionException;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
-import com.dinvale.modelpool.controller.raft.StateFiles.CorruptionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.raft;
 
+import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.ReplicatedState;

@@ -81,6 +81,16 @@ class ForcedRestoreTest {
                 .anyMatch(warning -> warning.contains("1 of the valid tokens"));
     }
 
+    @Test
+    void copyThatNoGatewayHasDialledGetsNoGatewayAddress() {
+        ReplicatedState copy = new ForcedRestore(backup, NO_GATEWAYS, false, false, true)
+                .selectState(null, false)
+                .state();
+
+        assertThat(copy.policy().getPolicy().getGatewaysList())
+                .containsExactly(GatewayMember.newBuilder().setId("gateway").build());
+    }
+
     /** Includes the first change of the new leader, which drops the ids of the lost tokens from the policy. */
     private ReplicatedState restoreWithoutFile() {
         ReplicatedState state =

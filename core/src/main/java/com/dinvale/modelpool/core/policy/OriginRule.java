@@ -3,6 +3,8 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
+import com.dinvale.modelpool.api.proto.LineageSegment;
+import java.util.List;
 
 /**
  * Decides whether two groups belong to one cluster. An epoch number cannot tell, and neither can the cluster id: a copy
@@ -24,6 +26,11 @@ public final class OriginRule {
      */
     public static boolean isSameCluster(
             ControllerMember self, GroupOrigin own, GroupOrigin other, boolean otherRunning) {
+        long epochDifference = own.getGroup().getEpoch() - other.getGroup().getEpoch();
+        if ((epochDifference >= 0 && !continuesRestore(own, other))
+                || (epochDifference <= 0 && !continuesRestore(other, own))) {
+            return false;
+        }
         if (getLogId(own.getState()).equals(getLogId(other.getState()))) {
             return true;
         }
@@ -31,16 +38,33 @@ public final class OriginRule {
         boolean sharesMember = other.getGroup().getMembersList().stream()
                 .anyMatch(member ->
                         member.equals(self) || own.getGroup().getMembersList().contains(member));
-        boolean superseded =
-                !otherRunning && other.getGroup().getEpoch() < own.getGroup().getEpoch();
+        boolean superseded = !otherRunning && epochDifference > 0;
         return getClusterId(own).equals(getClusterId(other)) && (sharesMember || superseded);
+    }
+
+    /**
+     * Returns whether {@code later} continues the last forced restore in the history of {@code earlier}. If not, two
+     * restores have not seen each other, and the higher epoch may be that of one that failed.
+     */
+    private static boolean continuesRestore(GroupOrigin later, GroupOrigin earlier) {
+        List<LineageSegment> lineage = later.getState().getPolicy().getLineageList();
+        // The lineage keeps only its latest segments.
+        long firstKnownRevision = lineage.isEmpty() || lineage.getFirst().getForced()
+                ? 0
+                : lineage.getFirst().getFirstRevision();
+        return later.getReplacedGroupIdsList().contains(earlier.getGroup().getGroupId())
+                || earlier.getState().getPolicy().getLineageList().reversed().stream()
+                        .filter(LineageSegment::getForced)
+                        .limit(1)
+                        .allMatch(restore ->
+                                lineage.contains(restore) || restore.getFirstRevision() < firstKnownRevision);
     }
 
     /** Describes, for the operator, the cluster of {@code other} as seen from {@code own}. */
     public static String describeCluster(GroupOrigin own, GroupOrigin other) {
         return "another cluster ("
                 + (getClusterId(own).equals(getClusterId(other))
-                        ? "one was restored from a backup of the other"
+                        ? "a forced restore has separated the two"
                         : getClusterId(other) + ", not " + getClusterId(own))
                 + ")";
     }

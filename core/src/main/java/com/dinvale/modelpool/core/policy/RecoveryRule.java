@@ -123,6 +123,9 @@ public final class RecoveryRule {
             return new Decision(
                     Action.START_AFTER_BARRIER, "waiting for the running members to commit a barrier entry");
         }
+        if (answers.stream().anyMatch(MemberStatus::getForeign)) {
+            return new Decision(Action.WAIT, "no majority is running" + describeFailures(answers));
+        }
         if (answers.size() < ids.size()) {
             return new Decision(
                     Action.WAIT,
