@@ -18,6 +18,8 @@ import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.lease.LeaseAuthority;
 import com.dinvale.modelpool.core.lease.PolicyLog;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.*;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -222,6 +224,21 @@ final class Leader implements PolicyLog, LeaderHost {
     @Override
     public void commitWorkerChanges(WorkerDirectory changes) {
         queueWrite(() -> StateCommand.newBuilder().setWorkerChanges(changes).build(), _ -> {});
+    }
+
+    @Override
+    public RolloutLedger getRollouts() {
+        return state.rollouts();
+    }
+
+    @Override
+    public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
+        queueWrite(
+                () -> {
+                    StateCommand.Builder command = state.rollouts().createCommand(proposals, state.policy());
+                    return command == null ? null : command.build();
+                },
+                _ -> onEnded.run());
     }
 
     @Override

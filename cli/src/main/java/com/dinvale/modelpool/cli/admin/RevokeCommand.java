@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** Revokes a digest. */
 @Command(
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
         customSynopsis = "modelpool revoke [OPTIONS] [MODEL] DIGEST",
         description = {
             "Revoke a digest for one model, or for all. Once this succeeds, no new request gets a result from it.",
-            "If it was active, the digest that was active before it takes over; if there is none, the last approved one."
+            "If it was active, the last version that served before it takes over; if there is none, the last approved one."
         })
 public final class RevokeCommand extends EditCommand {
     @Parameters(arity = "1..2", paramLabel = "[MODEL] DIGEST", hideParamSyntax = true)
@@ -41,13 +42,14 @@ public final class RevokeCommand extends EditCommand {
                 .toList();
         ModelPolicy.Builder edited = model.toBuilder().clearApproved().addAllApproved(remaining);
         if (model.getActiveDigest().equals(digest)) {
-            String previous = RolloutCommand.fetchRollout(client, model.getName())
-                    .path("previous_digest")
-                    .asString();
+            JsonNode takeover =
+                    RolloutCommand.fetchRollout(client, model.getName()).path("takeover_version");
+            if (ModelSchema.listDigests(edited.build())
+                    .contains(takeover.path("digest").asString(""))) {
+                return RolloutCommand.activateVersion(edited.build(), takeover);
+            }
             edited.setActiveDigest(
-                    ModelSchema.listDigests(edited.build()).contains(previous)
-                            ? previous
-                            : remaining.isEmpty() ? "" : remaining.getLast().getDigest());
+                    remaining.isEmpty() ? "" : remaining.getLast().getDigest());
         }
         return edited.build();
     }

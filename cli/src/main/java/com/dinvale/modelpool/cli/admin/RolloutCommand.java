@@ -6,6 +6,9 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.client.admin.AdminClient;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -73,69 +76,95 @@ public final class RolloutCommand {
         }
     }
 
-    private static ModelPolicy requireCanary(ModelPolicy model) {
-        if (model.getCanaryDigest().isEmpty()) {
-            throw new OperationFailedException(model.getName() + " has no canary; see 'modelpool rollout status'");
-        }
-        return model;
+    /** Returns {@code model} with the digest, runtime and memory of {@code version}, from {@link #fetchRollout}. */
+    static ModelPolicy activateVersion(ModelPolicy model, JsonNode version) {
+        return model.toBuilder()
+                .setActiveDigest(version.path("digest").asString())
+                .setRuntime(version.path("runtime").asString())
+                .setMemoryBytes(version.path("memory_bytes").asLong())
+                .setMemoryDerived(version.path("memory_derived").asBoolean())
+                .build();
     }
 
-    @Command(name = "promote", description = "Make the held canary the active digest.")
-    static final class Promote extends EditCommand {
+    /** Ends a held canary. A repetition succeeds without a change, and waits for the acknowledgement again. */
+    private abstract static class CanaryCommand extends EditCommand {
         @Parameters(paramLabel = "MODEL")
         String name = "";
 
+        final void endCanary(AdminClient client, String verb, UnaryOperator<ModelPolicy> edit) {
+            String summary = "rollout " + verb + " " + name;
+            editModels(client, name, summary, false, model -> {
+                if (!model.getCanaryDigest().isEmpty()) {
+                    return edit.apply(model);
+                }
+                if (!isLastChange(client, summary)) {
+                    throw new OperationFailedException(name + " has no canary; see 'modelpool rollout status'");
+                }
+                return model;
+            });
+        }
+
+        private boolean isLastChange(AdminClient client, String summary) {
+            return client.getJson("/v1/history").path("history").valueStream().toList().reversed().stream()
+                    .filter(entry -> entry.path("changes")
+                            .valueStream()
+                            .anyMatch(line -> Stream.of("canary.", "active_digest ")
+                                    .anyMatch(key -> line.asString().startsWith("~ " + name + ": " + key))))
+                    .limit(1)
+                    .anyMatch(entry -> entry.path("summary").asString().equals(summary));
+        }
+    }
+
+    @Command(name = "promote", description = "Make the held canary the active digest.")
+    static final class Promote extends CanaryCommand {
         @Override
         protected void runCommand(AdminClient client) {
-            editModels(
+            endCanary(
                     client,
-                    name,
-                    "rollout promote " + name,
-                    false,
-                    model -> requireCanary(model).toBuilder()
+                    "promote",
+                    model -> model.toBuilder()
                             .setActiveDigest(model.getCanaryDigest())
                             .build());
         }
     }
 
     @Command(name = "abort", description = "End the held canary and unload its replicas. Its digest stays approved.")
-    static final class Abort extends EditCommand {
-        @Parameters(paramLabel = "MODEL")
-        String name = "";
-
+    static final class Abort extends CanaryCommand {
         @Override
         protected void runCommand(AdminClient client) {
-            editModels(
+            endCanary(
                     client,
-                    name,
-                    "rollout abort " + name,
-                    false,
-                    model ->
-                            requireCanary(model).toBuilder().clearCanaryDigest().build());
+                    "abort",
+                    model -> model.toBuilder().clearCanaryDigest().build());
         }
     }
 
-    @Command(name = "undo", description = "Make the previously active digest the active one again.")
+    @Command(
+            name = "undo",
+            description = "Return to the version that served before the last rollout. Repeating it changes nothing.")
     static final class Undo extends EditCommand {
         @Parameters(paramLabel = "MODEL")
         String name = "";
 
         @Override
         protected void runCommand(AdminClient client) {
-            // Read once, so that a concurrent undo is not undone in turn.
+            // Read once, so that a concurrent rollout is not undone in place of the one that the operator saw.
             JsonNode rollout = fetchRollout(client, name);
             String previous = rollout.path("previous_digest").asString();
             if (previous.isEmpty()) {
-                throw new OperationFailedException(name + " has no previously active digest that is still approved");
+                throw new OperationFailedException(
+                        name + " has no previously active digest that is still approved and did not halt");
             }
-            editModels(client, name, "rollout undo " + name, false, model -> {
+            editModels(client, name, RolloutRecords.formatUndoSummary(name), false, model -> {
                 if (!model.getActiveDigest()
                                 .equals(rollout.path("active_digest").asString())
                         && !model.getActiveDigest().equals(previous)) {
                     throw new OperationFailedException("the active digest of " + name + " has just changed to "
                             + model.getActiveDigest() + "; nothing was undone");
                 }
-                return model.toBuilder().setActiveDigest(previous).build();
+                return rollout.path("undo_version").isObject()
+                        ? activateVersion(model, rollout.path("undo_version"))
+                        : model.toBuilder().setActiveDigest(previous).build();
             });
         }
     }

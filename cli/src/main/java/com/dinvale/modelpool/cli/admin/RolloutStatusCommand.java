@@ -81,7 +81,7 @@ final class RolloutStatusCommand extends AdminCommand {
             case "failed" -> "the model does not serve: " + reason;
             case "halted" ->
                 "the rollout has halted, and the previous version serves: " + reason
-                        + "; take the change back, for a digest with 'modelpool rollout undo'";
+                        + "; take the change back with 'modelpool rollout undo'";
             default ->
                 getText(model, "/canary/phase").equals("halted")
                         ? "the canary has halted, and gets no requests: " + getText(model, "/canary/reason")
@@ -149,6 +149,12 @@ final class RolloutStatusCommand extends AdminCommand {
     }
 
     private static String formatBlock(JsonNode model, String pointer) {
-        return model.at(pointer + "/blocked").asBoolean() ? "; blocked: " + getText(model, pointer + "/reason") : "";
+        String reason = getText(model, pointer + "/reason");
+        if (model.at(pointer + "/blocked").asBoolean()) {
+            return "; blocked: " + reason;
+        }
+        return reason.isEmpty() || List.of("halted", "failed").contains(getText(model, pointer + "/phase"))
+                ? ""
+                : "; waiting: " + reason;
     }
 }

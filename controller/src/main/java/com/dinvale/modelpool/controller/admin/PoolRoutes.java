@@ -53,8 +53,6 @@ public final class PoolRoutes {
 
     record RevocationView(long revision, String model, String digest) {}
 
-    record RolloutView(long revision, String model, String activeDigest, String previousDigest) {}
-
     public PoolRoutes(
             StateWriter writer,
             ArtifactLookup store,
@@ -88,16 +86,12 @@ public final class PoolRoutes {
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
         });
         routes.addRoute("PUT", "/v1/pool", request -> replacePool(request, () -> parsePool(request)));
-        routes.addRoute(
-                "PUT",
-                "/v1/snapshot",
-                request -> replacePool(
-                        request,
-                        () -> Backup.parseTree(request.parseBody())
-                                .state()
-                                .policy()
-                                .getPolicy()
-                                .getModelsList()));
+        routes.addRoute("PUT", "/v1/snapshot", request -> {
+            ReplicatedState state = writer.getState();
+            return replacePool(
+                    request,
+                    () -> Backup.parseTree(request.parseBody()).selectModels(state, request.hasFlag("reapprove")));
+        });
         routes.addRoute(
                 "GET",
                 "/v1/history",
@@ -151,7 +145,7 @@ public final class PoolRoutes {
         if (model == null) {
             throw new AdminException(404, "the pool has no model '" + name + "'");
         }
-        return new RolloutView(policy.getRevision(), name, model.getActiveDigest(), model.getPreviousDigest());
+        return RolloutView.createView(writer.getState(), model);
     }
 
     private static List<ModelPolicy> parsePool(AdminRequest request) {
@@ -217,7 +211,7 @@ public final class PoolRoutes {
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     List<ModelPolicy> models = change.resolveModels(
                             current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
-                    ReserveCheck.checkReserves(current, models, liveWorkers.get());
+                    ReserveCheck.checkReserves(current, state.rollouts(), models, liveWorkers.get());
                     changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
                     StateCommand.Builder command = Commands.createPolicyChange(
                             current,

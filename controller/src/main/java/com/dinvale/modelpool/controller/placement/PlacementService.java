@@ -19,6 +19,8 @@ import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -143,6 +145,17 @@ public final class PlacementService implements LeaderService {
                                             .containsAll(changes.getAddedList())
                             ? null
                             : StateCommand.newBuilder().setWorkerChanges(changes));
+        }
+
+        @Override
+        public RolloutLedger getRollouts() {
+            return writer.getState().rollouts();
+        }
+
+        @Override
+        public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
+            writer.commitChange(Author.SYSTEM, state -> state.rollouts().createCommand(proposals, state.policy()))
+                    .whenComplete((_, _) -> onEnded.run());
         }
 
         @Override

@@ -11,6 +11,8 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,19 @@ class RevocationLimitsTest {
         assertThatCode(() -> checkReserves(
                         BEFORE.toBuilder().setPreviousDigest("large").build(), ACTIVATED))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void returnToTheRuntimeAndMemoryOfAProvenVersionNeedsNoWorker() {
+        ModelPolicy proven = ACTIVATED.toBuilder()
+                .setRuntime("process")
+                .setMemoryDerived(false)
+                .build();
+        ModelPolicy before = BEFORE.toBuilder()
+                .setPreviousVersion(RolloutRecords.createVersion(proven, "large"))
+                .build();
+
+        assertThatCode(() -> checkReserves(before, proven)).doesNotThrowAnyException();
     }
 
     @Test
@@ -76,6 +91,9 @@ class RevocationLimitsTest {
 
     private static void checkReserves(ModelPolicy before, ModelPolicy after) {
         ReserveCheck.checkReserves(
-                new PolicySnapshot(Policy.newBuilder().addModels(before).build()), List.of(after), List.of());
+                new PolicySnapshot(Policy.newBuilder().addModels(before).build()),
+                RolloutLedger.EMPTY,
+                List.of(after),
+                List.of());
     }
 }

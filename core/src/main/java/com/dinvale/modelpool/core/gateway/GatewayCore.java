@@ -101,6 +101,8 @@ public final class GatewayCore<P> {
         coordinator.onLeaderMessage(message);
         if (message.hasBlockedModels()) {
             router.applyBlockedModels(message.getBlockedModels());
+        } else if (message.hasModelRoutings()) {
+            router.applyRoutings(message.getModelRoutings());
         }
     }
 

@@ -4,11 +4,14 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.api.proto.ModelRoutings;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.placement.Planner;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import com.dinvale.modelpool.core.transfer.Tracker;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +38,8 @@ public final class LeaderCore implements AutoCloseable {
     private final Set<String> gatewayIds = new LinkedHashSet<>();
     private final List<Scheduler.Timer> timers;
     private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
+    private boolean committing;
+    private boolean closed;
 
     /** {@code knownWorkers} is the replicated worker directory. */
     public LeaderCore(
@@ -48,7 +53,7 @@ public final class LeaderCore implements AutoCloseable {
         initialRevision = policy.getRevision();
         planner = new Planner(scheduler, term, host::sendAssignment);
         planner.setExpectedWorkerCount(knownWorkers.size());
-        planner.applyPolicy(policy);
+        planner.applyPolicy(policy, host.getRollouts());
         tracker = new Tracker(scheduler, random);
         registry = new WorkerRegistry(knownWorkers);
         timers = List.of(
@@ -68,7 +73,8 @@ public final class LeaderCore implements AutoCloseable {
             // The loads of an acknowledged change must not wait for the worker directory.
             planner.setExpectedWorkerCount(0);
         }
-        planner.applyPolicy(policy);
+        planner.applyPolicy(policy, host.getRollouts());
+        publishRoutings();
     }
 
     /** An earlier session of the node must have been closed. */
@@ -84,6 +90,11 @@ public final class LeaderCore implements AutoCloseable {
                             id, ControllerMessage.newBuilder().setTracker(reply).build()));
         } else {
             gatewayIds.add(id);
+            planner.getRollouts().setGatewayConnected(true);
+            List<ModelRouting> routings = planner.getRollouts().listRoutings();
+            if (!routings.isEmpty()) {
+                host.sendMessage(id, createRoutingMessage(routings).build());
+            }
             host.sendMessage(
                     id,
                     ControllerMessage.newBuilder()
@@ -106,6 +117,7 @@ public final class LeaderCore implements AutoCloseable {
 
     public void onSessionClosed(String nodeId) {
         gatewayIds.remove(nodeId);
+        planner.getRollouts().setGatewayConnected(!gatewayIds.isEmpty());
         tracker.removeWorker(nodeId);
         planner.getWorkers().disconnectWorker(nodeId);
     }
@@ -120,11 +132,41 @@ public final class LeaderCore implements AutoCloseable {
 
     private void runRound() {
         planner.planRound();
+        publishRoutings();
+        commitProposals();
         BlockedModels next = planner.listBlockedModels();
         if (!next.equals(blockedModels)) {
             blockedModels = next;
             publishBlockedModels();
         }
+    }
+
+    /** One commit at a time, so that rollouts never fill the queue of the operators' changes. */
+    private void commitProposals() {
+        List<RolloutProposal> proposals =
+                committing ? List.of() : planner.getRollouts().takeProposals();
+        if (!proposals.isEmpty()) {
+            committing = true;
+            host.commitRollouts(proposals, () -> {
+                committing = false;
+                if (!closed) {
+                    planner.getRollouts().applyLedger(host.getRollouts());
+                    publishRoutings();
+                }
+            });
+        }
+    }
+
+    private void publishRoutings() {
+        List<ModelRouting> routings = planner.getRollouts().takeChangedRoutings();
+        if (!routings.isEmpty()) {
+            sendToGateways(createRoutingMessage(routings));
+        }
+    }
+
+    private static ControllerMessage.Builder createRoutingMessage(List<ModelRouting> routings) {
+        return ControllerMessage.newBuilder()
+                .setModelRoutings(ModelRoutings.newBuilder().addAllModels(routings));
     }
 
     private void runMaintenance() {
@@ -153,6 +195,7 @@ public final class LeaderCore implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         timers.forEach(Scheduler.Timer::cancel);
     }
 }

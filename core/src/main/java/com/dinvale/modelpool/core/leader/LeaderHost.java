@@ -3,6 +3,9 @@ package com.dinvale.modelpool.core.leader;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import java.util.List;
 
 /** The sessions and the replicated log that a {@link LeaderCore} acts on. A node without a session gets nothing. */
 public interface LeaderHost {
@@ -15,6 +18,12 @@ public interface LeaderHost {
 
     /** Writes {@code changes} of the worker directory to the replicated state. */
     void commitWorkerChanges(WorkerDirectory changes);
+
+    /** Returns the committed records that belong to the policy that {@link LeaderCore} has last been given. */
+    RolloutLedger getRollouts();
+
+    /** Commits the {@code proposals} that are not void. {@code onEnded} runs afterwards, whatever the outcome. */
+    void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded);
 
     /** Runs one planning round; a host may time it. */
     default void runRound(Runnable round) {

@@ -53,7 +53,8 @@ final class ModelDescriber {
                 roundValue((double) slots.getServiceNanos() / MILLISECOND),
                 roundValue(slots.getRequiredSlots()),
                 roundValue(slots.getSuppliedSlots()));
-        List<Replica> pinned = state.selectReplicas(model, replica -> replica.isPinned() && replica.isServing());
+        List<Replica> pinned = state.selectReplicas(
+                model, replica -> replica.isPinned() && replica.isServing() && replica.isInService());
         ModelView.Replicas replicas = new ModelView.Replicas(
                 countDesired(),
                 countReplicas(Replica::isServing),
@@ -87,7 +88,7 @@ final class ModelDescriber {
                                         .mapToDouble(index -> (index + 0.5) / SAMPLE_COUNT))
                         : List.of(),
                 surge,
-                describeRollout(replicas),
+                describeRollout(),
                 describeCanary(),
                 model.getPolicy().getApprovedList().stream()
                         .map(artifact -> describeDigest(artifact.getDigest()))
@@ -144,7 +145,7 @@ final class ModelDescriber {
                         (nowNanos - failure.nanos()) / SECOND);
     }
 
-    private ModelView.RolloutState describeRollout(ModelView.Replicas replicas) {
+    private ModelView.RolloutState describeRollout() {
         Rollout rollout = model.getRollout();
         String phase = EventLog.formatKeyword(rollout.getPhase());
         String reason = rollout.getHaltReason();
@@ -156,18 +157,35 @@ final class ModelDescriber {
         } else if (isRuntimeForbidden()) {
             blocked = true;
             reason = FORBIDDEN_RUNTIME;
-        } else if (replicas.ready() == 0 && model.isFailingToLoad(nowNanos) && failure != null) {
+        } else if (!rollout.isOnTrial()
+                && state.countReplicas(model, Replica::isServing) == 0
+                && model.isFailingToLoad(nowNanos)
+                && failure != null) {
             phase = "failed";
             reason = "no replica is ready, and its loads keep failing; the last with: " + failure.message();
         } else if (blocked && reason.isEmpty()) {
             reason = "no worker has room for a new replica, and dropping an old one first would break the reserve";
-        } else if (rollout.getPhase() == Rollout.Phase.LOADING && replicas.ready() + replicas.loading() == 0) {
+        } else if (rollout.getPhase() == Rollout.Phase.LOADING
+                && state.getReplicas(model).isEmpty()) {
             blocked = Stream.of(Purpose.values())
                     .anyMatch(purpose -> model.getPendingCause(purpose) == PendingCause.NO_CAPACITY);
             reason = blocked ? "no worker has room for a replica" : "";
-            phase = replicas.desired() == 0 ? "unloaded" : phase;
+            boolean needed =
+                    model.getReserveReplicas() > 0 || (model.getSlots().isBelowTarget() && model.getMaxReplicas() > 0);
+            phase = needed ? phase : "unloaded";
+        } else if (rollout.isReplacing() || rollout.getPhase() == Rollout.Phase.LOADING) {
+            reason = describeWait(rollout);
         }
         return new ModelView.RolloutState(phase, rollout.getVersion().getDigest(), blocked, reason);
+    }
+
+    private String describeWait(Rollout rollout) {
+        PlacementEvent failure = model.findLastFailure();
+        if (failure != null && model.getBackoffs().isFailing(rollout.getVersion(), nowNanos)) {
+            return "the loads of the new version keep failing; the last with: " + failure.message();
+        }
+        int loadingCount = state.countReplicas(model, replica -> !replica.isReady());
+        return loadingCount > 0 ? loadingCount + " replicas are loading" : rollout.getWaitReason();
     }
 
     private boolean isRuntimeForbidden() {

@@ -70,7 +70,7 @@ public record ModelView(
      * @param phase that of {@link Rollout.Phase}; or {@code unloaded} for a version that nothing has needed yet, or
      *     {@code failed} if no replica is ready and none can be loaded
      * @param blocked no worker has capacity for a successor
-     * @param reason why the rollout is halted, failed or blocked
+     * @param reason why the rollout is halted, failed or blocked, or what it waits for
      */
     public record RolloutState(String phase, String activeDigest, boolean blocked, String reason) {}
 

@@ -30,9 +30,11 @@ import com.dinvale.modelpool.core.placement.state.ModelTracker;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
+import com.dinvale.modelpool.core.placement.state.RolloutTracker;
 import com.dinvale.modelpool.core.placement.state.StateWriter;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import com.dinvale.modelpool.core.placement.state.WorkerTracker;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,6 +59,7 @@ public final class Planner {
     private final StateWriter writer;
     private final WorkerTracker workers;
     private final ModelTracker models;
+    private final RolloutTracker rollouts;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
     private @Nullable PrefetchRules prefetchPass;
@@ -75,7 +78,8 @@ public final class Planner {
         events = new EventLog(scheduler);
         writer = new StateWriter(state, events, term, output);
         workers = new WorkerTracker(state, writer, events, livenessClock, term);
-        models = new ModelTracker(state, events);
+        models = new ModelTracker(state);
+        rollouts = new RolloutTracker(state, writer, events, term);
         startNanos = livenessClock.getNanos();
         nextPrefetchNanos = scheduler.getNanos();
     }
@@ -95,8 +99,14 @@ public final class Planner {
     }
 
     /** The first call must precede the first report. */
-    public void applyPolicy(PolicySnapshot policy) {
-        writer.applyPolicy(policy);
+    public void applyPolicy(PolicySnapshot policy, RolloutLedger ledger) {
+        writer.applyPolicy(policy, ledger);
+        rollouts.applyLedger(ledger);
+    }
+
+    /** Returns the source of proposed records and of routings, and the receiver of committed records. */
+    public RolloutTracker getRollouts() {
+        return rollouts;
     }
 
     /** Returns the receiver of the workers' sessions and messages. */
@@ -150,13 +160,14 @@ public final class Planner {
         writer.startRound();
         List<ModelState> dueModels = selectDueModels();
         for (ModelState model : dueModels) {
-            models.updateRollout(model);
+            rollouts.updateRollout(model);
             if (model.hasTarget()) {
                 applyRules(ReleaseRules.RULES, model);
                 applyRules(ReserveRules.RULES, model);
             }
         }
         planDemand(dueModels);
+        dueModels.forEach(rollouts::updateRouting);
         if (!discovering && state.getRound().index() % ROUNDS_PER_PASS == 0) {
             planStandby();
         } else if (!discovering && state.getRemainingLoadCount() > 0 && state.getNanos() - nextPrefetchNanos >= 0) {

@@ -17,6 +17,7 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.StateCommandOrBuilder;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The controllers' state and its deterministic transitions. Immutable. */
-public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
+public record ReplicatedState(ControllerState message, PolicySnapshot policy, RolloutLedger rollouts) {
     /** Of states and commands. */
     public static final int FORMAT_VERSION = 1;
     /** The epoch is above this bit in terms and revisions. */
@@ -41,7 +42,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
 
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
-        return new ReplicatedState(message, new PolicySnapshot(message.getPolicy()));
+        PolicySnapshot policy = new PolicySnapshot(message.getPolicy());
+        return new ReplicatedState(message, policy, RolloutLedger.parseState(message, policy));
     }
 
     /** Creates the state of a new cluster, at revision 1 and without models. */
@@ -94,7 +96,9 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy) {
         if (command.hasHistory()) {
             recordHistory(command.getHistory(), next);
         }
-        return new ReplicatedState(next.build(), nextPolicy);
+        RolloutLedger nextRollouts = rollouts.applyCommand(command, List.copyOf(next.getHistoryList()));
+        next.clearRollouts().addAllRollouts(nextRollouts.listRecords());
+        return new ReplicatedState(next.build(), nextPolicy, nextRollouts);
     }
 
     private List<AdminToken> listTokensAfter(StateCommandOrBuilder command) {

@@ -6,6 +6,8 @@ import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
@@ -32,9 +34,11 @@ public final class ReserveCheck {
         }
     }
 
-    public static void checkReserves(PolicySnapshot current, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
-        List<ModelPolicy> requested =
-                models.stream().map(model -> discountTakeover(model, current)).toList();
+    public static void checkReserves(
+            PolicySnapshot current, RolloutLedger rollouts, List<ModelPolicy> models, List<WorkerSpec> liveWorkers) {
+        List<ModelPolicy> requested = models.stream()
+                .map(model -> discountTakeover(model, current, rollouts))
+                .toList();
         ReserveCheck check = new ReserveCheck(current, requested, liveWorkers);
         requested.forEach(check::checkModel);
         DoubleFunction<Object> formatCount = value -> ModelSchema.formatNumber(Math.rint(value * 1000) / 1000);
@@ -48,20 +52,27 @@ public final class ReserveCheck {
     }
 
     /**
-     * Leaves out the rise of a derived memory when the active digest is revoked or its rollout is undone, so that a
-     * shortage of workers never keeps a bad digest in service.
+     * Leaves out the rise of memory on a return to a proven version, and that of a derived memory when the active digest
+     * is revoked or its rollout is undone, so that a shortage of workers never keeps a bad digest in service.
      */
-    private static ModelPolicy discountTakeover(ModelPolicy model, PolicySnapshot current) {
+    private static ModelPolicy discountTakeover(ModelPolicy model, PolicySnapshot current, RolloutLedger rollouts) {
         ModelPolicy previous = current.findModel(model.getName());
         if (previous == null
-                || !previous.getMemoryDerived()
-                || !model.getMemoryDerived()
-                || !previous.getRuntime().equals(model.getRuntime())
+                || model.getMemoryBytes() <= previous.getMemoryBytes()
                 || current.findApproval(model.getName(), model.getActiveDigest()) == null) {
             return model;
         }
-        boolean takeover = !ModelSchema.listDigests(model).contains(previous.getActiveDigest())
-                || model.getActiveDigest().equals(previous.getPreviousDigest());
+        boolean proven = RolloutRecords.findLastProven(
+                        rollouts.getRecord(previous),
+                        RolloutRecords.createVersion(model, model.getActiveDigest())::equals)
+                != null;
+        boolean derived = previous.getMemoryDerived()
+                && model.getMemoryDerived()
+                && previous.getRuntime().equals(model.getRuntime());
+        boolean takeover = proven
+                || (derived
+                        && (!ModelSchema.listDigests(model).contains(previous.getActiveDigest())
+                                || model.getActiveDigest().equals(previous.getPreviousDigest())));
         return takeover
                 ? model.toBuilder()
                         .setMemoryBytes(Math.min(model.getMemoryBytes(), previous.getMemoryBytes()))

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt<P> {
     final Replica replica;
+    /** Whether a rollout or a held canary is judged by the outcome. */
+    final boolean unproven;
+
     private final Call<P> call;
     private final ModelRoute<P> route;
     private final ModelContext model;
@@ -49,7 +52,12 @@ final class Attempt<P> {
 
     private boolean cancelled;
     private boolean paceRecorded;
+    private long stopNanos;
     private Scheduler.@Nullable Timer timer;
+    private Scheduler.@Nullable Timer unprovenTimer;
+    private ModelStatistics.@Nullable RunningAttempt running;
+    /** The call has its result from another attempt, and this one runs on for its outcome. */
+    private boolean detached;
 
     Attempt(Call<P> call, ModelRoute<P> route, Target target, long nowNanos) {
         this.call = call;
@@ -57,6 +65,7 @@ final class Attempt<P> {
         this.target = target;
         model = route.model;
         replica = target.replica();
+        unproven = route.replicas.isUnproven(replica);
         session = route.getSession(replica);
         sentNanos = nowNanos;
     }
@@ -65,10 +74,10 @@ final class Attempt<P> {
         return !overdue && !cancelled;
     }
 
-    /** The deadline has passed. That counts against the digest only if the attempt was computing normally. */
+    /** The deadline has passed. An attempt that was computing normally has shown a lower bound of its service time. */
     void recordTimeout() {
         if (isPending() && computedNanos > 0) {
-            route.statistics.recordTimeout(replica.digest);
+
             route.statistics.recordServiceTime(computedNanos);
         }
     }
@@ -92,6 +101,15 @@ final class Attempt<P> {
         initialTransferNanos = session.getTransferNanos(id);
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
         route.statistics.recordAttempt(AttemptEvent.SENT);
+        stopNanos = deadlineNanos;
+        if (unproven && route.hedging && route.replicas.hasAlternative(replica, call.criteria)) {
+            // However well it computes, the version may be too slow for the deadline.
+            unprovenTimer = model.gateway.scheduler.schedule((deadlineNanos - sentNanos) / 2, () -> {
+                if (isPending()) {
+                    markOverdue();
+                }
+            });
+        }
         long transferNanos = inputBytes * THRESHOLDS.transferNanosPerByte();
         if (mode == DispatchMode.QUEUE) {
             awaitResult(transferNanos + model.gateway.roundTrip.getMeanNanos() + target.waitNanos(), sentNanos);
@@ -138,6 +156,7 @@ final class Attempt<P> {
 
     private void awaitResult(long waitNanos, long nowNanos) {
         expectedStartNanos = nowNanos + waitNanos;
+        running = unproven ? route.statistics.startAttempt(replica.version) : null;
         DigestProfile peers = replica.health.peers;
         setTimeout(
                 waitNanos
@@ -230,11 +249,21 @@ final class Attempt<P> {
         } else if (refused.getCause() == Refused.Cause.EXPIRED) {
             recordTimeout();
         }
+        if (hasTimedOut(refused, nowNanos)) {
+            route.statistics.recordTimeout(replica.version);
+        }
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         endAttempt(
                 busy ? new SlotReport(true, refused.getBacklog(), refused.getFreeInNanos()) : SlotReport.NONE,
                 nowNanos);
         call.onAttemptRefused(this, refused.getCause());
+    }
+
+    /** A missed deadline is the version's fault unless the attempt mostly waited for a slot, or its worker stood still. */
+    private boolean hasTimedOut(Refused refused, long nowNanos) {
+        return (refused.getCause() == Refused.Cause.EXPIRED || nowNanos - stopNanos >= 0)
+                && 2 * refused.getRunNanos() >= stopNanos - sentNanos
+                && nowNanos - stopNanos < THRESHOLDS.minProbeTimeoutNanos() + model.getReplyTimeoutNanos();
     }
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {
@@ -244,19 +273,24 @@ final class Attempt<P> {
             recordPace(replica.health.peers.classifyPace(
                     serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
             replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
-            model.serviceTime.addSample(serviceNanos);
-            route.statistics.recordServiceTime(serviceNanos);
-            model.preemptedTime.addSample(completed.getPreemptedNanos());
-            model.responseTime.addSample(nowNanos - sentNanos);
+            if (!unproven || route.replicas.isServing(replica)) {
+                model.serviceTime.addSample(serviceNanos);
+                route.statistics.recordServiceTime(serviceNanos);
+                model.preemptedTime.addSample(completed.getPreemptedNanos());
+                model.responseTime.addSample(nowNanos - sentNanos);
+            }
+            if (detached && nowNanos - stopNanos < 0) {
+                route.statistics.recordUnusedResult(replica.version);
+            }
             model.gateway.roundTrip.addSample(
                     Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - serviceNanos));
-            route.admission.recordMeasurement(nowNanos);
+            call.queue.admission.recordMeasurement(nowNanos);
         }
         if (completed.getStatus() == Completed.Status.OK || completed.getStatus() == Completed.Status.INVALID_INPUT) {
             call.onAttemptCompleted(this, completed, outputs);
             replica.health.recordSuccess();
         } else {
-            route.statistics.recordModelFailure(replica.digest);
+            route.statistics.recordModelFailure(replica.version);
             replica.health.recordFailure();
             call.onModelFailed(this, completed);
         }
@@ -277,7 +311,22 @@ final class Attempt<P> {
         }
     }
 
+    /** Another attempt has won. One on an unproven version is not stopped, because a lost hedge may yet be timely. */
+    void detachIfUnproven() {
+        if (unproven && !cancelled) {
+            detached = true;
+            cancelled = true;
+            cancelTimeout();
+        }
+    }
+
     private void endAttempt(SlotReport report, long nowNanos) {
+        if (unprovenTimer != null) {
+            unprovenTimer.cancel();
+        }
+        if (running != null) {
+            route.statistics.endAttempt(running);
+        }
         cancelTimeout();
         route.replicas.onAttemptEnded(target, call.criteria, report, nowNanos);
     }

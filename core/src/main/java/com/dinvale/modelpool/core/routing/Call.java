@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
@@ -34,6 +35,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     }
 
     final ReplicaCriteria criteria;
+    final CallQueue<P> queue;
     private final ModelRoute<P> route;
     private final ModelContext model;
     private final Scheduler scheduler;
@@ -47,9 +49,13 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     private @Nullable Long inputChecksum;
     private long submittedNanos;
     private @Nullable Target admissionTarget;
+    /** An unproven version that has rejected the inputs. The proven one decides whether it was right. */
+    private @Nullable ReplicaVersion rejectingVersion;
+
     private int modelFailureCount;
     private int crashCount;
     private Reason timeoutReason = Reason.DEADLINE;
+    private boolean onlyOnCanary;
     private int attemptCount;
     private String workerId = "";
     private long gatewayQueueNanos;
@@ -60,6 +66,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         model = route.model;
         scheduler = model.gateway.scheduler;
         criteria = route.replicas.createCriteria(digest);
+        queue = route.getQueue(digest);
         timeoutNanos = Math.clamp(caller.getTimeoutNanos(), 0, model.getPolicy().getDeadlineNanos());
     }
 
@@ -78,8 +85,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         long nowNanos = scheduler.getNanos();
-        Target target = route.isBackedUp() ? null : route.replicas.selectTarget(criteria, nowNanos);
-        Failure refusal = route.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
+        Target target = queue.isBackedUp() ? null : route.replicas.selectTarget(criteria, nowNanos);
+        Failure refusal = queue.admission.checkCapacity(criteria, target, getRemainingNanos(nowNanos), nowNanos);
         if (refusal != null) {
             failCall(refusal);
             return;
@@ -125,7 +132,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
         if (admissionTarget != null) {
             sendAttempt(admissionTarget, submittedNanos);
-        } else if (route.isBackedUp()) {
+        } else if (queue.isBackedUp()) {
             route.addWaitingCall(this);
         } else {
             dispatchCall();
@@ -172,6 +179,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (!failIfQuarantined() && inputs != null && remainingNanos > 0) {
             gatewayQueueNanos = criteria.getExecutionCount() == 1 ? nowNanos - submittedNanos : gatewayQueueNanos;
             attemptCount++;
+            onlyOnCanary = criteria.getExecutionCount() == 1
+                    && !route.replicas.isServing(target.replica())
+                    && route.replicas.hasAlternative(target.replica(), criteria);
             workerId = target.replica().workerId;
             attempts.add(new Attempt<>(this, route, target, nowNanos));
             attempts.getLast().sendInputs(inputs, inputBytes, nowNanos + remainingNanos);
@@ -186,8 +196,16 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
         workerId = attempt.replica.workerId;
         route.quarantine.recordCompletion(inputBytes, this::getInputChecksum);
-        if (completed.getStatus() == Completed.Status.INVALID_INPUT) {
-            route.statistics.recordInvalidInput(digest);
+        boolean rejected = completed.getStatus() == Completed.Status.INVALID_INPUT;
+        if (rejected && attempt.unproven && route.replicas.hasAlternative(attempt.replica, criteria)) {
+            rejectingVersion = attempt.replica.version;
+            onAttemptFailed(
+                    attempt,
+                    Reason.MODEL_FAILED,
+                    "was rejected by the unproven " + digest + ": " + completed.getErrorMessage());
+        } else if (rejected) {
+            recordRejection(true);
+            route.statistics.recordInvalidInput(attempt.replica.version, true);
             failCall(Failure.createInvalid(
                     Reason.BAD_REQUEST,
                     "model '" + model.name + "' rejected the inputs: " + completed.getErrorMessage()));
@@ -198,8 +216,10 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                     Reason.DIGEST_REVOKED,
                     "ran on " + digest + ", whose approval cannot be confirmed: this gateway's lease expired");
         } else {
+            attempts.forEach(Attempt::detachIfUnproven);
             finishCall();
-            route.statistics.recordResult(digest, scheduler.getNanos() - caller.getArrivalNanos());
+            recordRejection(false);
+            route.statistics.recordResult(attempt.replica.version, scheduler.getNanos() - caller.getArrivalNanos());
             caller.onResult(
                     digest,
                     outputs,
@@ -208,6 +228,12 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                             attemptCount,
                             gatewayQueueNanos + completed.getQueueNanos(),
                             completed.getServiceNanos()));
+        }
+    }
+
+    private void recordRejection(boolean clientError) {
+        if (rejectingVersion != null) {
+            route.statistics.recordInvalidInput(rejectingVersion, clientError);
         }
     }
 
@@ -244,7 +270,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return;
         }
         long nowNanos = scheduler.getNanos();
-        boolean retryable = route.admission.canServeInTime(criteria.digest, getRemainingNanos(nowNanos), nowNanos);
+        boolean retryable = queue.admission.canServeInTime(criteria.digest, getRemainingNanos(nowNanos), nowNanos);
         if (!(retryable && tryRepeat(AttemptEvent.RETRIED)) && attempts.stream().allMatch(Attempt::isCancelled)) {
             failWithFallback(reason, detail);
         }
@@ -283,12 +309,12 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     /** Whether an attempt has been hedged: another one is under way, or the call is queued to send one. */
     boolean hasOtherAttempt() {
-        return attempts.size() > 1 || route.isWaiting(this);
+        return attempts.size() > 1 || queue.containsCall(this);
     }
 
     /** Whether an attempt is pending, or the call is queued to send one. */
     private boolean hasPendingAttempt() {
-        return route.isWaiting(this)
+        return queue.containsCall(this)
                 || (!attempts.isEmpty() && attempts.stream().anyMatch(Attempt::isPending));
     }
 
@@ -300,7 +326,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
                 || getRemainingNanos(nowNanos) < model.serviceTime.getMeanNanos()) {
             return false;
         }
-        if (!route.retryBudget.tryWithdraw(nowNanos)) {
+        // A request that only a canary has had adds nothing to the load for which the serving versions are sized.
+        if (!onlyOnCanary && !route.retryBudget.tryWithdraw(nowNanos)) {
             route.statistics.recordAttempt(AttemptEvent.BUDGET_EXHAUSTED);
             return false;
         }
@@ -336,8 +363,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             onTokenDenied(0);
             return;
         }
-        if (route.isWaiting(this) && !route.replicas.hasReplica("")) {
-            route.loads.onWaitExpired(timeoutNanos);
+        if (queue.containsCall(this) && !route.replicas.hasReplica(criteria.digest)) {
+            queue.loads.onWaitExpired(timeoutNanos);
         }
         attempts.forEach(Attempt::recordTimeout);
         failWithFallback(timeoutReason, "has no result within its deadline of " + Durations.formatNanos(timeoutNanos));

@@ -2,14 +2,15 @@ package com.dinvale.modelpool.core.routing;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
-import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
-import com.dinvale.modelpool.core.routing.admission.CapacityAdmission;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.admission.InputQuarantine;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
@@ -18,16 +19,18 @@ import com.dinvale.modelpool.core.routing.admission.RetryBudget;
 import com.dinvale.modelpool.core.routing.health.DigestProfile;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
-import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
+import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of routing for one model at one gateway, and the calls that wait for one of its replicas. */
 final class ModelRoute<P> {
@@ -36,22 +39,25 @@ final class ModelRoute<P> {
     final boolean hedging;
     final ModelStatistics statistics;
     final ReplicaSelector replicas;
-    final LoadTracker loads;
+
     final Occupancy occupancy;
     final Refusals refusals;
-    final CapacityAdmission admission;
+
     final RetryBudget retryBudget;
     final InputQuarantine quarantine;
     final Map<String, ModelSignature> signatures = new HashMap<>();
 
     private final Map<String, DigestProfile> profiles = new HashMap<>();
     private final Map<Replica, WorkerSession<P>> sessions = new HashMap<>();
-    private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
+    private final LoadTracker poolLoads;
+    private final CallQueue<P> servingQueue;
+    private final Map<String, CallQueue<P>> queuesByDigest = new LinkedHashMap<>();
     private final Set<Call<P>> overrunningCalls = new HashSet<>();
     private final DemandReporter demand;
-    private final CoalescingTimer pollTimer;
+
     private long earlyReportNanos;
-    private boolean lacksCapacity;
+    /** The digest of all serving versions; empty if they have several. */
+    private String servingDigest = "";
 
     /** What all routes of one router share. {@code loads} and {@code occupancy} are the totals of all models. */
     record Shared<P>(
@@ -67,15 +73,15 @@ final class ModelRoute<P> {
         host = shared.host;
         demand = shared.demand;
         earlyReportNanos = scheduler.getNanos() - THRESHOLDS.recheckNanos();
-        pollTimer = new CoalescingTimer(scheduler, this::dispatchWaitingCalls);
+
         hedging = shared.hedging;
-        model = new ModelContext(shared.context, policy, waitingCalls::size);
+        model = new ModelContext(shared.context, policy, this::countWaitingCalls);
         statistics = new ModelStatistics(model, shared.demand::markActive);
         replicas = new ReplicaSelector(model);
-        loads = new LoadTracker(scheduler, shared.loads);
+        poolLoads = shared.loads;
         occupancy = new Occupancy(shared.occupancy);
         refusals = new Refusals(model, host::isImpaired, host::isDegraded);
-        admission = new CapacityAdmission(model, replicas, loads, occupancy, refusals);
+        servingQueue = new CallQueue<>(model, "", replicas, new LoadTracker(scheduler, poolLoads), occupancy, refusals);
         retryBudget = new RetryBudget(scheduler.getNanos());
         quarantine = new InputQuarantine(scheduler);
     }
@@ -89,11 +95,57 @@ final class ModelRoute<P> {
         if (!next.getActiveDigest().equals(previous.getActiveDigest())) {
             quarantine.clear();
         }
-        if (gatewaysChanged
-                || next.getPriority() != previous.getPriority()
-                || !next.getCanaryDigest().equals(previous.getCanaryDigest())) {
+        if (gatewaysChanged || next.getPriority() != previous.getPriority()) {
             replicas.resetStrategies();
         }
+        if (servingDigest.isEmpty() || !next.equals(previous)) {
+            updateRoles();
+        }
+    }
+
+    void applyRouting(ModelRouting routing) {
+        if (model.applyRouting(routing)) {
+            updateRoles();
+            failCallsWithoutLoad();
+            dispatchWaitingCalls();
+        }
+    }
+
+    private void updateRoles() {
+        List<String> digests = model.getRoles().routing() == null
+                ? ModelSchema.listDigests(model.getPolicy())
+                : model.getRoles().listServing().stream()
+                        .map(ReplicaVersion::getDigest)
+                        .distinct()
+                        .toList();
+        servingDigest = digests.size() == 1 ? digests.getFirst() : "";
+        replicas.updateRoles();
+    }
+
+    /** Requests that can go to the same replicas share a queue, and no others do. */
+    CallQueue<P> getQueue(String digest) {
+        return digest.isEmpty() || digest.equals(servingDigest)
+                ? servingQueue
+                : queuesByDigest.computeIfAbsent(
+                        digest,
+                        _ -> new CallQueue<>(
+                                model,
+                                digest,
+                                replicas,
+                                new LoadTracker(model.gateway.scheduler, poolLoads),
+                                occupancy,
+                                refusals));
+    }
+
+    /** Returns the trackers of the queues whose requests could go to a replica of {@code version}. */
+    List<LoadTracker> listLoadTrackers(ReplicaVersion version) {
+        CallQueue<P> named = getQueue(version.getDigest());
+        boolean serving = model.getRoles().getRole(version) == VersionRoles.Role.SERVING;
+        return Stream.of(servingQueue, named)
+                .distinct()
+                .filter(queue -> serving || !queue.equals(servingQueue))
+                .map(queue -> queue.loads)
+                .toList();
     }
 
     /** Takes the measurements of a replica that has just become ready as priors, and returns those of its peers. */
@@ -101,7 +153,8 @@ final class ModelRoute<P> {
         DigestProfile profile = profiles.computeIfAbsent(status.getDigest(), _ -> new DigestProfile());
         profile.serviceTime.setPriorMean(status.getServiceNanos());
         model.serviceTime.setPriorMean(status.getServiceNanos());
-        loads.recordLoadTime(status.getLoadNanos());
+        servingQueue.loads.recordLoadTime(status.getLoadNanos());
+        getQueue(status.getDigest()).loads.recordLoadTime(status.getLoadNanos());
         if (status.hasSignature()) {
             signatures.put(status.getDigest(), status.getSignature());
         }
@@ -117,6 +170,9 @@ final class ModelRoute<P> {
         replica.health.close();
         sessions.remove(replica);
         replicas.removeReplica(replica);
+        if (!replicas.hasReplica(replica.digest)) {
+            failCallsWithoutLoad();
+        }
     }
 
     WorkerSession<P> getSession(Replica replica) {
@@ -125,7 +181,21 @@ final class ModelRoute<P> {
 
     /** Ends the waiting calls that no approved digest can serve. */
     void failUnservableCalls() {
-        List.copyOf(waitingCalls).forEach(this::failIfUnservable);
+        listWaitingCalls().forEach(this::failIfUnservable);
+        queuesByDigest.keySet().removeIf(digest -> !model.isApproved(digest));
+    }
+
+    /** Ends the waiting calls that name a digest which has no replica, and will get none. */
+    private void failCallsWithoutLoad() {
+        for (Call<P> call : listWaitingCalls()) {
+            String digest = call.criteria.digest;
+            String obstacle = digest.isEmpty() || replicas.hasReplica(digest)
+                    ? null
+                    : model.getRoles().findLoadObstacle(digest);
+            if (obstacle != null) {
+                call.onLoadBlocked(BlockedModel.Cause.NO_CAPACITY, "has no replica of " + digest + "; " + obstacle);
+            }
+        }
     }
 
     private void failIfUnservable(Call<P> call) {
@@ -135,12 +205,16 @@ final class ModelRoute<P> {
         }
     }
 
-    /** Ends the calls that wait for a first replica, which for {@code cause} will not come in time. */
-    void blockLoads(BlockedModel.Cause cause) {
-        loads.setBlockCause(cause);
-        if (!replicas.hasReplica("")) {
-            String detail = "has no ready replica; " + loads.describeBlock(model.gateway.scheduler.getNanos());
-            List.copyOf(waitingCalls).forEach(call -> call.onLoadBlocked(cause, detail));
+    /** Ends the calls that wait for a first replica, which for {@code cause} will not come in time; null lets them wait. */
+    void blockLoads(BlockedModel.@Nullable Cause cause) {
+        Stream.concat(Stream.of(servingQueue), queuesByDigest.values().stream())
+                .forEach(queue -> queue.loads.setBlockCause(cause));
+        if (cause != null && !replicas.hasReplica("")) {
+            String detail =
+                    "has no ready replica; " + servingQueue.loads.describeBlock(model.gateway.scheduler.getNanos());
+            listWaitingCalls().stream()
+                    .filter(call -> !replicas.hasReplica(call.criteria.digest))
+                    .forEach(call -> call.onLoadBlocked(cause, detail));
         }
     }
 
@@ -148,7 +222,7 @@ final class ModelRoute<P> {
     void recordOffer() {
         statistics.recordOffer();
         if (!replicas.hasReplica("")
-                && !loads.isLoading()
+                && !servingQueue.loads.isLoading()
                 && model.gateway.scheduler.getNanos() - earlyReportNanos >= THRESHOLDS.recheckNanos()) {
             earlyReportNanos = model.gateway.scheduler.getNanos();
             demand.scheduleEarlyReport();
@@ -157,13 +231,13 @@ final class ModelRoute<P> {
 
     void onCallAdmitted() {
         occupancy.addUsage(1, 0);
-        retryBudget.recordAdmission(occupancy.getCallCount() + replicas.getRoutableSlotCount());
+        retryBudget.recordAdmission(occupancy.getCallCount() + replicas.countSlots(""));
     }
 
     void onCallFinished(Call<P> call, int inputBytes) {
         occupancy.addUsage(-1, -inputBytes);
-        if (!waitingCalls.isEmpty() || !overrunningCalls.isEmpty()) {
-            waitingCalls.remove(call);
+        call.queue.removeCall(call);
+        if (!overrunningCalls.isEmpty()) {
             overrunningCalls.remove(call);
         }
     }
@@ -174,55 +248,38 @@ final class ModelRoute<P> {
      */
     boolean admitOverrun(Call<P> call, long startNanos) {
         overrunningCalls.add(call);
-        int limit = Math.max(1, replicas.getRoutableSlotCount() / 2 / model.gateway.getGatewayCount());
-        return !model.isCritical() || overrunningCalls.size() <= limit || !admission.isCongestedSince(startNanos);
-    }
-
-    /** Whether calls wait for a slot, so that a new one must go behind them. A hedge may wait for another worker alone. */
-    boolean isBackedUp() {
-        return lacksCapacity && !waitingCalls.isEmpty();
-    }
-
-    boolean isWaiting(Call<P> call) {
-        return !waitingCalls.isEmpty() && waitingCalls.contains(call);
+        int limit = Math.max(1, replicas.countSlots("") / 2 / model.gateway.getGatewayCount());
+        return !model.isCritical()
+                || overrunningCalls.size() <= limit
+                || !call.queue.admission.isCongestedSince(startNanos);
     }
 
     void addWaitingCall(Call<P> call) {
-        waitingCalls.add(call);
+        call.queue.addCall(call);
         failIfUnservable(call);
         statistics.markActive();
-        dispatchWaitingCalls();
+        call.queue.dispatchWaitingCalls();
     }
 
-    /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
     void dispatchWaitingCalls() {
-        if (waitingCalls.isEmpty() || !replicas.hasReplica("")) {
-            return;
+        servingQueue.dispatchWaitingCalls();
+        if (!queuesByDigest.isEmpty()) {
+            queuesByDigest.values().forEach(CallQueue::dispatchWaitingCalls);
         }
-        long nowNanos = model.gateway.scheduler.getNanos();
-        int skippedCount = 0;
-        lacksCapacity = false;
-        for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < THRESHOLDS.minPoolCount(); ) {
-            Call<P> call = iterator.next();
-            Target target = replicas.selectTarget(call.criteria, nowNanos);
-            if (target == null) {
-                skippedCount++;
-                lacksCapacity |= call.criteria.acceptsEveryReplica();
-            } else if (target.waitNanos() + model.getExecutionNanos() > call.getRemainingNanos(nowNanos)
-                    && (target.queuePosition() > 0 || !admission.claimMeasurement(nowNanos))) {
-                // It would only take a slot from a call that can finish. Its deadline timer ends it.
-                iterator.remove();
-            } else if (replicas.isShallow(target)) {
-                iterator.remove();
-                call.sendAttempt(target, nowNanos);
-            } else {
-                lacksCapacity = true;
-                break;
-            }
+    }
+
+    private int countWaitingCalls() {
+        int count = servingQueue.countCalls();
+        for (CallQueue<P> queue : queuesByDigest.values()) {
+            count += queue.countCalls();
         }
-        if (!waitingCalls.isEmpty()) {
-            pollTimer.scheduleBy(nowNanos + THRESHOLDS.pollNanos());
-        }
+        return count;
+    }
+
+    private List<Call<P>> listWaitingCalls() {
+        return Stream.concat(Stream.of(servingQueue), queuesByDigest.values().stream())
+                .flatMap(queue -> queue.listCalls().stream())
+                .toList();
     }
 
     ModelSummary createSummary() {
@@ -233,6 +290,6 @@ final class ModelRoute<P> {
                 replicas.getRoutableCount() + ejectedCount,
                 ejectedCount,
                 occupancy.getCallCount(),
-                waitingCalls.size());
+                countWaitingCalls());
     }
 }

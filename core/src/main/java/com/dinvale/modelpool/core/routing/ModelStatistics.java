@@ -4,10 +4,13 @@ import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelDemand;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,17 @@ public final class ModelStatistics {
         }
     }
 
+    /** An attempt on an unproven version that has not ended. */
+    static final class RunningAttempt {
+        private final ReplicaVersion version;
+        private final long startNanos;
+
+        private RunningAttempt(ReplicaVersion version, long startNanos) {
+            this.version = version;
+            this.startNanos = startNanos;
+        }
+    }
+
     private final ModelContext model;
     private final Consumer<ModelStatistics> onActive;
     private final long[] failureCounts = new long[Reason.values().length];
@@ -72,6 +86,7 @@ public final class ModelStatistics {
     private final Totals totals = new Totals();
     private final Map<String, Totals> totalsByDigest = new ConcurrentHashMap<>();
     private final Totals unlistedTotals = new Totals();
+    private final Set<RunningAttempt> unprovenAttempts = new LinkedHashSet<>();
     private long ejectionCount;
     private int intervalExecutionCount;
     private ModelDemand.@Nullable Builder demand;
@@ -126,27 +141,46 @@ public final class ModelStatistics {
         }
     }
 
-    void recordResult(String digest, long latencyNanos) {
+    void recordResult(ReplicaVersion version, long latencyNanos) {
         int bucket = 0;
         while (bucket < LATENCY_BUCKET_SECONDS.size()
                 && (double) latencyNanos > LATENCY_BUCKET_SECONDS.get(bucket) * 1e9) {
             bucket++;
         }
-        for (Totals counted : List.of(totals, getTotals(digest))) {
+        for (Totals counted : List.of(totals, getTotals(version.getDigest()))) {
             counted.latencyCounts[bucket]++;
             counted.latencySumNanos += latencyNanos;
         }
-        DigestOutcomes.Builder outcomes = getOutcomes(digest);
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
         outcomes.setResultCount(outcomes.getResultCount() + 1);
         if (model.getPolicy().getApprovedCount() > 1 && outcomes.getLatencyMicrosCount() < MAX_LATENCY_SAMPLES) {
             outcomes.addLatencyMicros(convertToMicros(latencyNanos));
         }
     }
 
-    /** A request was running on {@code digest} at its deadline. */
-    void recordTimeout(String digest) {
-        getTotals(digest).timeoutCount++;
-        DigestOutcomes.Builder outcomes = getOutcomes(digest);
+    /** An attempt on an unproven version has begun. The reports name it until {@link #endAttempt}. */
+    RunningAttempt startAttempt(ReplicaVersion version) {
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
+        outcomes.setAttemptCount(outcomes.getAttemptCount() + 1);
+        RunningAttempt attempt = new RunningAttempt(version, model.gateway.scheduler.getNanos());
+        unprovenAttempts.add(attempt);
+        return attempt;
+    }
+
+    void endAttempt(RunningAttempt attempt) {
+        unprovenAttempts.remove(attempt);
+    }
+
+    /** An unproven version has given a timely result, after another attempt had answered the request. */
+    void recordUnusedResult(ReplicaVersion version) {
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
+        outcomes.setResultCount(outcomes.getResultCount() + 1);
+    }
+
+    /** A request was running on {@code version} at its deadline. */
+    void recordTimeout(ReplicaVersion version) {
+        getTotals(version.getDigest()).timeoutCount++;
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
         outcomes.setTimeoutCount(outcomes.getTimeoutCount() + 1);
     }
 
@@ -167,15 +201,17 @@ public final class ModelStatistics {
         return Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
     }
 
-    void recordInvalidInput(String digest) {
-        getTotals(digest).invalidCount++;
-        DigestOutcomes.Builder outcomes = getOutcomes(digest);
-        outcomes.setInvalidCount(outcomes.getInvalidCount() + 1);
+    /** {@code clientError} says that no other version gave a result for the inputs. */
+    void recordInvalidInput(ReplicaVersion version, boolean clientError) {
+        getTotals(version.getDigest()).invalidCount++;
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
+        outcomes.setInvalidCount(outcomes.getInvalidCount() + 1)
+                .setClientErrorCount(outcomes.getClientErrorCount() + (clientError ? 1 : 0));
     }
 
-    void recordModelFailure(String digest) {
-        getTotals(digest).modelFailureCount++;
-        DigestOutcomes.Builder outcomes = getOutcomes(digest);
+    void recordModelFailure(ReplicaVersion version) {
+        getTotals(version.getDigest()).modelFailureCount++;
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
         outcomes.setModelFailureCount(outcomes.getModelFailureCount() + 1);
     }
 
@@ -209,9 +245,14 @@ public final class ModelStatistics {
     /** Returns the counts since the previous call. The model stays active while requests wait. */
     ModelDemand.Builder takeDemand() {
         ModelDemand.Builder taken = markActive();
+        for (RunningAttempt attempt : unprovenAttempts) {
+            DigestOutcomes.Builder outcomes = getOutcomes(attempt.version);
+            outcomes.setOldestAttemptNanos(Math.max(
+                    outcomes.getOldestAttemptNanos(), model.gateway.scheduler.getNanos() - attempt.startNanos));
+        }
         demand = null;
         intervalExecutionCount = 0;
-        if (model.getWaitingCount() > 0) {
+        if (model.getWaitingCount() > 0 || !unprovenAttempts.isEmpty()) {
             markActive();
         }
         return taken.setModel(model.name)
@@ -223,13 +264,19 @@ public final class ModelStatistics {
         return totalsByDigest.getOrDefault(digest, unlistedTotals);
     }
 
-    private DigestOutcomes.Builder getOutcomes(String digest) {
+    private DigestOutcomes.Builder getOutcomes(ReplicaVersion version) {
         ModelDemand.Builder current = markActive();
         for (int index = 0; index < current.getDigestsCount(); index++) {
-            if (current.getDigestsBuilder(index).getDigest().equals(digest)) {
-                return current.getDigestsBuilder(index);
+            DigestOutcomes.Builder outcomes = current.getDigestsBuilder(index);
+            if (outcomes.getDigest().equals(version.getDigest())
+                    && outcomes.getRuntime().equals(version.getRuntime())
+                    && outcomes.getMemoryBytes() == version.getMemoryBytes()) {
+                return outcomes;
             }
         }
-        return current.addDigestsBuilder().setDigest(digest);
+        return current.addDigestsBuilder()
+                .setDigest(version.getDigest())
+                .setRuntime(version.getRuntime())
+                .setMemoryBytes(version.getMemoryBytes());
     }
 }

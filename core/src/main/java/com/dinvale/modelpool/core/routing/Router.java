@@ -7,6 +7,8 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.api.proto.ModelRoutings;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.admission.Occupancy;
@@ -119,9 +121,19 @@ public final class Router<P> {
         workers.forEach(worker -> worker.onPolicy(changedModels));
     }
 
+    /** Applies what the leader says about the versions that serve. */
+    public void applyRoutings(ModelRoutings routings) {
+        for (ModelRouting routing : routings.getModelsList()) {
+            ModelRoute<P> route = routes.get(routing.getModel());
+            if (route != null) {
+                route.applyRouting(routing);
+            }
+        }
+    }
+
     /** Stops requests from waiting for the models in {@code blocked}, and lets them wait for all others. */
     public void applyBlockedModels(BlockedModels blocked) {
-        blockedRoutes.forEach(route -> route.loads.setBlockCause(null));
+        blockedRoutes.forEach(route -> route.blockLoads(null));
         blockedRoutes.clear();
         for (BlockedModel model : blocked.getModelsList()) {
             ModelRoute<P> route = routes.get(model.getModel());
@@ -148,17 +160,13 @@ public final class Router<P> {
         return route != null && route.replicas.hasReplica(digest);
     }
 
-    /** Returns the signature that a replica reported; for an empty {@code digest}, preferably the active digest's. */
+    /** Returns the signature that a replica reported; for an empty {@code digest}, that of a version that serves. */
     public @Nullable ModelSignature findSignature(String modelName, String digest) {
         ModelRoute<P> route = routes.get(modelName);
         if (route == null) {
             return null;
         }
-        ModelSignature signature =
-                route.signatures.get(digest.isEmpty() ? route.model.getPolicy().getActiveDigest() : digest);
-        return signature != null || !digest.isEmpty()
-                ? signature
-                : route.signatures.values().stream().findFirst().orElse(null);
+        return route.signatures.get(digest.isEmpty() ? route.replicas.selectDescribedDigest() : digest);
     }
 
     /** Refuses further requests with {@code DRAINING}; admitted ones go on. */

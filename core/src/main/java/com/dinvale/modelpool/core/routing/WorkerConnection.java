@@ -2,12 +2,15 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Ejection;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
@@ -28,7 +31,7 @@ public final class WorkerConnection<P> {
     private final Set<WorkerConnection<P>> connections;
     private final WorkerSession<P> session;
     private final PolicyRelay relay;
-    private List<ModelRoute<P>> loadingRoutes = List.of();
+    private List<LoadTracker> loadTrackers = List.of();
     private List<ReadyReplica> replicas = List.of();
     private @Nullable ReplicaTable table;
 
@@ -74,7 +77,12 @@ public final class WorkerConnection<P> {
 
     private void recordCrash(ReplicaCrash crash) {
         ModelRoute<P> route = routes.get(crash.getModel());
-        if (route != null && route.model.isApproved(crash.getDigest())) {
+        // The crash of an unproven version counts against that version, and not against the inputs.
+        boolean unproven = replicas.stream()
+                .anyMatch(ready -> ready.route.equals(route)
+                        && ready.replica.digest.equals(crash.getDigest())
+                        && ready.route.replicas.isUnproven(ready.replica));
+        if (route != null && route.model.isApproved(crash.getDigest()) && !unproven) {
             route.quarantine.recordCrash(
                     crash,
                     route.model.getPolicy().getApprovedList().stream()
@@ -152,6 +160,12 @@ public final class WorkerConnection<P> {
     /** Makes the routable replicas those that the worker has ready and this gateway's policy approves. */
     private void updateReplicas() {
         ReplicaTable own = Objects.requireNonNullElse(getOwnTable(), ReplicaTable.getDefaultInstance());
+        for (ModelRouting routing : own.getRoutingsList()) {
+            ModelRoute<P> route = routes.get(routing.getModel());
+            if (route != null) {
+                route.applyRouting(routing);
+            }
+        }
         List<ReplicaStatus> statuses = own.getReplicasList();
         int sharedCount = Math.max(
                 0,
@@ -159,9 +173,9 @@ public final class WorkerConnection<P> {
                         - statuses.stream()
                                 .mapToInt(ReplicaStatus::getExclusiveSlots)
                                 .sum());
-        List<ModelRoute<P>> previousLoads = loadingRoutes;
+        List<LoadTracker> previousLoads = loadTrackers;
         List<ReadyReplica> obsolete = new ArrayList<>(replicas);
-        loadingRoutes = new ArrayList<>(0);
+        loadTrackers = new ArrayList<>(0);
         replicas = new ArrayList<>(statuses.size());
         for (ReplicaStatus status : statuses) {
             ModelRoute<P> route = routes.get(status.getModel());
@@ -175,13 +189,21 @@ public final class WorkerConnection<P> {
                         status,
                         new Replica.Slots(status.getExclusiveSlots(), sharedCount, status.getReservedShare() > 0)));
             } else if (status.getState() != ReplicaState.DRAINING) {
-                route.loads.addLoad();
-                loadingRoutes.add(route);
+                loadTrackers.addAll(route.listLoadTrackers(getVersion(status)));
             }
         }
-        previousLoads.forEach(route -> route.loads.removeLoad());
+        loadTrackers.forEach(LoadTracker::addLoad);
+        previousLoads.forEach(LoadTracker::removeLoad);
         obsolete.forEach(ready -> ready.route.removeReplica(ready.replica));
         replicas.forEach(ready -> ready.route.dispatchWaitingCalls());
+    }
+
+    private static ReplicaVersion getVersion(ReplicaStatus status) {
+        return ReplicaVersion.newBuilder()
+                .setDigest(status.getDigest())
+                .setRuntime(status.getRuntime())
+                .setMemoryBytes(status.getMemoryBytes())
+                .build();
     }
 
     /** Removes the replica that matches {@code status} from {@code known} and returns it, or adds a new one. */
@@ -190,7 +212,7 @@ public final class WorkerConnection<P> {
         for (int index = 0; index < known.size(); index++) {
             Replica replica = known.get(index).replica;
             if (replica.model == route.model
-                    && replica.digest.equals(status.getDigest())
+                    && replica.version.equals(getVersion(status))
                     && replica.slots.equals(slots)) {
                 return known.remove(index);
             }
@@ -210,7 +232,7 @@ public final class WorkerConnection<P> {
         ReadyReplica(ModelRoute<P> route, ReplicaStatus status, Replica.Slots slots) {
             this.route = route;
             ReplicaHealth health = new ReplicaHealth(route.model, route.recordReadyReplica(status), this);
-            replica = new Replica(route.model, workerId, status.getDigest(), slots, health);
+            replica = new Replica(route.model, workerId, getVersion(status), slots, health);
         }
 
         @Override

@@ -39,7 +39,7 @@ class RolloutSafetyTest {
     }
 
     private void startPool(int reserve, double rate) {
-        pool.signaturesByDigest.put("model.0", parseSignature("x:FP32:-1:4", "y:FP32:-1"));
+        pool.signaturesByDigest.putIfAbsent("model.0", parseSignature("x:FP32:-1:4", "y:FP32:-1"));
         pool.addWorkers(8, SimulatedPool.createSpec(2, 3072, 3));
         pool.addModels(
                 pool.createModel(MODEL, reserve > 0 ? Priority.CRITICAL : Priority.STANDARD, 512, 20, reserve, reserve)
@@ -73,6 +73,7 @@ class RolloutSafetyTest {
         "x:FP64:-1:4, y:FP32:-1, lacks the FP32 input 'x'",
         "x:FP32:1:4, y:FP32:-1, shape",
         "x:FP32:-1, y:FP32:-1, shape",
+        "x:FP32:-1:4, y:FP32:-1:2, shape of the FP32 output 'y'",
         "x:FP32:-1:4 mask:BOOL:-1, y:FP32:-1, new input 'mask'",
         "x:FP32:-1:4, z:FP32:-1, lacks the FP32 output 'y'"
     })
@@ -84,6 +85,35 @@ class RolloutSafetyTest {
         assertThat(finishRollout()).isEqualTo("halted");
         assertThat(getRollout().reason()).contains(reason);
         assertThat(pool.countReady(MODEL, "model.1")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bias:FP32:4, y:FP32:-1:2, complete",
+        "bias:FP32:-1, y:FP32:8:2, complete",
+        "other:FP32:4, y:FP32:-1:2, halted",
+        "bias:FP32:5, y:FP32:-1:2, halted",
+        "bias:FP32:4, y:FP32:-1:3, halted",
+        "bias:FP32:4, y:FP32:-1:-1, halted"
+    })
+    void optionalInputsAndFixedOutputDimensionsMustStay(String optionalInputs, String outputs, String expectedPhase) {
+        pool.signaturesByDigest.put(
+                "model.0",
+                parseSignature("x:FP32:-1:4", "y:FP32:-1:2").toBuilder()
+                        .addAllOptionalInputs(parseTensors("bias:FP32:4"))
+                        .setOptionalInputCount(1)
+                        .build());
+        startPool(2, 0);
+        pool.signaturesByDigest.put(
+                "model.1",
+                parseSignature("x:FP32:-1:4", outputs).toBuilder()
+                        .addAllOptionalInputs(parseTensors(optionalInputs))
+                        .setOptionalInputCount(1)
+                        .build());
+
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(finishRollout()).isEqualTo(expectedPhase);
     }
 
     /** The last two rows list only some of their optional inputs. */

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.placement;
 
 import com.dinvale.modelpool.api.Failure;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
@@ -28,7 +29,7 @@ final class SimulatedGateway implements RouterHost<String> {
     private static final long DIAL_NANOS = 250_000_000;
 
     /** The terminal reply to one request. {@code status} is "OK" or the reason of the failure. */
-    record Reply(String model, long arrivalNanos, long latencyNanos, String status, String message) {
+    record Reply(String model, long arrivalNanos, long latencyNanos, String status, String message, String digest) {
         boolean isSuccess() {
             return status.equals("OK");
         }
@@ -40,18 +41,33 @@ final class SimulatedGateway implements RouterHost<String> {
     /** Packets between this gateway and these workers are dropped. */
     final Set<String> partitionedWorkers = new HashSet<>();
 
+    /** The gateway gets the policy, as from its peers, but exchanges no message with the leader. */
+    boolean leaderUnreachable;
+
     private final SimulatedPool pool;
     private final Map<String, Link> linksByWorker = new HashMap<>();
 
     SimulatedGateway(SimulatedPool pool, String id) {
         this.pool = pool;
         this.id = id;
-        router = new Router<>(pool.scheduler, pool.random, this, RoutingOptions.createDefault(id));
+        router = new Router<>(pool.scheduler, pool.random, this, new RoutingOptions(id, pool.hedging));
         pool.scheduler.scheduleRepeating(DIAL_NANOS, this::dialWorkers);
     }
 
     void sendRequest(String model, Consumer<Reply> listener) {
-        router.startCall(new Request(model, pool.scheduler.getNanos(), listener));
+        sendRequest(model, "", listener);
+    }
+
+    void sendRequest(String model, String version, Consumer<Reply> listener) {
+        router.startCall(new Request(model, version, pool.scheduler.getNanos(), listener));
+    }
+
+    void receiveMessage(ControllerMessage message) {
+        if (!leaderUnreachable && message.hasBlockedModels()) {
+            router.applyBlockedModels(message.getBlockedModels());
+        } else if (!leaderUnreachable) {
+            router.applyRoutings(message.getModelRoutings());
+        }
     }
 
     private void dialWorkers() {
@@ -82,7 +98,9 @@ final class SimulatedGateway implements RouterHost<String> {
 
     @Override
     public void reportDemand(DemandReport report) {
-        pool.scheduler.schedule(LINK_NANOS, () -> pool.planner.onDemandReport(id, report));
+        if (!leaderUnreachable) {
+            pool.scheduler.schedule(LINK_NANOS, () -> pool.planner.onDemandReport(id, report));
+        }
     }
 
     @Override
@@ -95,10 +113,12 @@ final class SimulatedGateway implements RouterHost<String> {
 
     private final class Request implements InferenceCall<String> {
         private final String model;
+        private final String version;
         private final long arrivalNanos;
         private final Consumer<Reply> listener;
 
-        Request(String model, long arrivalNanos, Consumer<Reply> listener) {
+        Request(String model, String version, long arrivalNanos, Consumer<Reply> listener) {
+            this.version = version;
             this.model = model;
             this.arrivalNanos = arrivalNanos;
             this.listener = listener;
@@ -111,7 +131,7 @@ final class SimulatedGateway implements RouterHost<String> {
 
         @Override
         public String getModelVersion() {
-            return "";
+            return version;
         }
 
         @Override
@@ -131,16 +151,17 @@ final class SimulatedGateway implements RouterHost<String> {
 
         @Override
         public void onResult(String digest, String outputs, CallTrace trace) {
-            sendReply("OK", "");
+            sendReply("OK", "", digest);
         }
 
         @Override
         public void onFailure(Failure failure, CallTrace trace) {
-            sendReply(failure.reason().name(), failure.message());
+            sendReply(failure.reason().name(), failure.message(), "");
         }
 
-        private void sendReply(String status, String message) {
-            listener.accept(new Reply(model, arrivalNanos, pool.scheduler.getNanos() - arrivalNanos, status, message));
+        private void sendReply(String status, String message, String digest) {
+            listener.accept(
+                    new Reply(model, arrivalNanos, pool.scheduler.getNanos() - arrivalNanos, status, message, digest));
         }
     }
 

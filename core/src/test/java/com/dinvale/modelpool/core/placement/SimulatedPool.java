@@ -2,12 +2,15 @@ package com.dinvale.modelpool.core.placement;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -16,6 +19,8 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -24,6 +29,9 @@ import com.dinvale.modelpool.core.leader.LeaderCore;
 import com.dinvale.modelpool.core.leader.LeaderHost;
 import com.dinvale.modelpool.core.placement.state.EventLog;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +44,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -46,6 +55,7 @@ import java.util.stream.Stream;
 final class SimulatedPool {
     static final double LINK_BYTES_PER_NANO = 1.25;
     private static final long REPORT_NANOS = 50_000_000;
+    private static final long COMMIT_NANOS = 5_000_000;
     private static final int GATEWAY_COUNT = 4;
 
     final VirtualScheduler scheduler = new VirtualScheduler();
@@ -71,11 +81,18 @@ final class SimulatedPool {
     final Map<String, Double> ratesByModel = new LinkedHashMap<>();
     private final Map<String, Long> serviceNanosByModel = new HashMap<>();
     private final Map<String, Set<String>> cachingWorkersByDigest = new LinkedHashMap<>();
+    ReplicatedState state = ReplicatedState.parseState(ControllerState.newBuilder()
+            .setFormatVersion(ReplicatedState.FORMAT_VERSION)
+            .build());
     PolicySnapshot policy = PolicySnapshot.NONE;
     LeaderCore leader;
     Planner planner;
     long loadNanos = 3_050_000_000L;
     boolean storeDown;
+    /** Of the gateways that are added later. */
+    boolean hedging = true;
+    /** What a replica of each version does with a request. */
+    Function<ReplicaVersion, SimulatedWorker.Behavior> behaviors = _ -> SimulatedWorker.Behavior.GOOD;
 
     /** Process starts per second that the workers' shared CPUs allow; they slow one another down. 0 is unlimited. */
     double startRate;
@@ -198,6 +215,7 @@ final class SimulatedPool {
     void replaceLeader(double spreadSeconds) {
         leader.close();
         term++;
+        state = ReplicatedState.parseState(state.message());
         leader = createLeader();
         planner = leader.getPlanner();
         gateways.forEach(this::connectGateway);
@@ -226,8 +244,8 @@ final class SimulatedPool {
         @Override
         public void sendMessage(String nodeId, ControllerMessage message) {
             gateways.stream()
-                    .filter(gateway -> message.hasBlockedModels() && gateway.id.equals(nodeId))
-                    .forEach(gateway -> gateway.router.applyBlockedModels(message.getBlockedModels()));
+                    .filter(gateway -> gateway.id.equals(nodeId))
+                    .forEach(gateway -> gateway.receiveMessage(message));
         }
 
         @Override
@@ -247,15 +265,43 @@ final class SimulatedPool {
         public void commitWorkerChanges(WorkerDirectory changes) {}
 
         @Override
+        public RolloutLedger getRollouts() {
+            return state.rollouts();
+        }
+
+        @Override
+        public void commitRollouts(List<RolloutProposal> proposals, Runnable onEnded) {
+            long proposingTerm = term;
+            scheduler.schedule(COMMIT_NANOS, () -> {
+                StateCommand.Builder command = state.rollouts().createCommand(proposals, policy);
+                if (command != null && term == proposingTerm) {
+                    state = state.applyCommand(command.build());
+                }
+                onEnded.run();
+            });
+        }
+
+        @Override
         public void runRound(Runnable round) {
             roundRunner.accept(round);
         }
     }
 
     void updatePolicy(Consumer<Policy.Builder> change) {
+        updatePolicy("apply", change);
+    }
+
+    void updatePolicy(String summary, Consumer<Policy.Builder> change) {
         Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         change.accept(next);
-        policy = new PolicySnapshot(next.build());
+        state = state.applyCommand(StateCommand.newBuilder()
+                .setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
+                .setHistory(HistoryEntry.newBuilder()
+                        .setSummary(summary)
+                        .addAllChanges(
+                                PoolDiff.describeChanges(policy.getPolicy().getModelsList(), next.getModelsList())))
+                .build());
+        policy = state.policy();
         gateways.forEach(gateway -> gateway.router.applyPolicy(policy));
         sessionsById.values().forEach(worker -> worker.receivePolicy(policy));
         leader.applyPolicy(policy);
@@ -320,7 +366,9 @@ final class SimulatedPool {
             if (count > 0 && model != null) {
                 ModelDemand.Builder demand =
                         ModelDemand.newBuilder().setModel(name).setOfferedCount(count);
-                if (model.getApprovedCount() > 1 || invalidRatio > 0) {
+                if (model.getApprovedCount() > 1
+                        || state.rollouts().getRecord(model).hasFallback()
+                        || invalidRatio > 0) {
                     addOutcomes(demand);
                 }
                 report.addModels(demand);
@@ -332,14 +380,16 @@ final class SimulatedPool {
     private void addOutcomes(ModelDemand.Builder demand) {
         List<ReplicaStatus> ready = listReady(demand.getModel());
         for (int index = 0; index < demand.getOfferedCount() && !ready.isEmpty(); index++) {
-            String digest = ready.get(random.nextInt(ready.size())).getDigest();
+            ReplicaStatus replica = ready.get(random.nextInt(ready.size()));
+            String digest = replica.getDigest();
             int failureCount = failingDigests.contains(digest) ? 1 : 0;
-            int invalidCount =
-                    rejectingDigests.contains(digest) || (invalidRatio > 0 && random.nextDouble() < invalidRatio)
-                            ? 1
-                            : 0;
+            boolean malformed = invalidRatio > 0 && random.nextDouble() < invalidRatio;
+            int invalidCount = rejectingDigests.contains(digest) || malformed ? 1 : 0;
             demand.addDigests(DigestOutcomes.newBuilder()
                     .setDigest(digest)
+                    .setRuntime(replica.getRuntime())
+                    .setMemoryBytes(replica.getMemoryBytes())
+                    .setClientErrorCount(malformed ? 1 : 0)
                     .setResultCount(1 - failureCount - invalidCount)
                     .setInvalidCount(invalidCount)
                     .setModelFailureCount(failureCount));

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.SourceRequest;
 import com.dinvale.modelpool.api.proto.TrackerRequest;
 import com.dinvale.modelpool.api.proto.WorkerReport;
@@ -22,6 +23,7 @@ import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.core.residency.WorkerCore;
 import com.dinvale.modelpool.core.slots.Payloads;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,18 @@ final class SimulatedWorker {
     private static final long FETCH_TIMEOUT_NANOS = 10_000_000_000L;
     private static final long START_STEP_NANOS = 50_000_000;
     private static final long EXIT_NANOS = 20_000_000;
+
+    /** What a model does with each request. */
+    enum Behavior {
+        GOOD,
+        /** It computes for twice the model's deadline, also in its warm-up. */
+        SLOW,
+        /** It passes its warm-up, and then neither computes nor answers. */
+        BLOCKING,
+        FAILING,
+        CRASHING,
+        REJECTING
+    }
 
     final String id;
     final WorkerSpec spec;
@@ -221,6 +235,11 @@ final class SimulatedWorker {
         pool.loadCount++;
         String digest = artifact.getDigest();
         pool.fetchingLoadCount += pool.getCachingWorkers(digest).contains(id) ? 0 : 1;
+        ReplicaVersion version = ReplicaVersion.newBuilder()
+                .setDigest(digest)
+                .setRuntime(model.getRuntime())
+                .setMemoryBytes(model.getMemoryBytes())
+                .build();
         return new ReplicaHost.Instance<>() {
             private boolean stopped;
 
@@ -266,8 +285,14 @@ final class SimulatedWorker {
                     readyProcesses.add(events);
                     events.onReady(
                             pool.signaturesByDigest.getOrDefault(digest, ModelSignature.getDefaultInstance()),
-                            pool.getServiceNanos(model.getName()));
+                            getServiceNanos());
                 }
+            }
+
+            private long getServiceNanos() {
+                return pool.behaviors.apply(version) == Behavior.SLOW
+                        ? 2 * model.getDeadlineNanos()
+                        : pool.getServiceNanos(model.getName());
             }
 
             @Override
@@ -279,13 +304,22 @@ final class SimulatedWorker {
 
             @Override
             public Execution execute(int slotIndex, String input, Completion<String> completion) {
+                Behavior behavior = pool.behaviors.apply(version);
+                if (behavior == Behavior.BLOCKING) {
+                    return new BlockedExecution();
+                }
                 return new TimedExecution(
                         scheduler,
                         slotIndex,
-                        (long) (pool.getServiceNanos(model.getName())
-                                * slowdown
-                                * (loadingCount > 0 ? pool.loadingSlowdown : 1)),
-                        () -> completion.complete(Completed.Status.OK, "", input));
+                        (long) (getServiceNanos() * slowdown * (loadingCount > 0 ? pool.loadingSlowdown : 1)),
+                        () -> {
+                            switch (behavior) {
+                                case FAILING -> completion.complete(Completed.Status.MODEL_FAILED, "injected", null);
+                                case REJECTING -> completion.complete(Completed.Status.INVALID_INPUT, "injected", null);
+                                case CRASHING -> events.onFailed(ReplicaFailure.Kind.CRASHED, "exit status 139");
+                                default -> completion.complete(Completed.Status.OK, "", input);
+                            }
+                        });
             }
 
             @Override
@@ -321,5 +355,21 @@ final class SimulatedWorker {
 
         @Override
         public void release(String payload) {}
+    }
+
+    private static final class BlockedExecution implements ReplicaExecutor.Execution {
+        @Override
+        public void suspend() {}
+
+        @Override
+        public void resume(int slotIndex) {}
+
+        @Override
+        public void cancel() {}
+
+        @Override
+        public long getCpuNanos() {
+            return 0;
+        }
     }
 }

@@ -105,7 +105,9 @@ class CanaryTest {
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 200, 1, 0, 1);
         pool.clock.advanceBy(2 * SECOND);
         canary.status = Completed.Status.INVALID_INPUT;
+        int acceptedCount = canary.executionCount;
         pool.clock.advanceBy(2 * SECOND);
+        int rejectedCount = canary.executionCount - acceptedCount;
         canary.status = Completed.Status.MODEL_FAILED;
         pool.clock.advanceBy(2 * SECOND);
         traffic.rate = 0;
@@ -117,19 +119,19 @@ class CanaryTest {
                 .hasSize(outcomes.stream()
                         .mapToInt(DigestOutcomes::getResultCount)
                         .sum());
-        assertThat(traffic.requests.stream()
-                        .filter(request -> request.getStatus().equals("BAD_REQUEST")))
-                .isNotEmpty()
-                .hasSize(outcomes.stream()
-                        .mapToInt(DigestOutcomes::getInvalidCount)
-                        .sum());
+        assertThat(traffic.getSuccessRatio(0, 6)).isEqualTo(1);
+        assertThat(outcomes.stream()
+                        .mapToInt(reported -> reported.getInvalidCount() - reported.getClientErrorCount())
+                        .sum())
+                .isPositive()
+                .isEqualTo(rejectedCount);
         assertThat(outcomes).anyMatch(reported -> reported.getModelFailureCount() > 0);
         assertThat(outcomes.stream().flatMap(reported -> reported.getLatencyMicrosList().stream()))
                 .isNotEmpty()
                 .allMatch(micros -> micros >= 60_000);
         assertThat(listOutcomes(DIGEST))
                 .allMatch(reported -> reported.getInvalidCount() + reported.getModelFailureCount() == 0);
-        assertThat(traffic.getSuccessRatio(4.1, 6)).isEqualTo(1);
+
         assertThat(pool.gateways
                         .getFirst()
                         .getSummary("model")

@@ -59,6 +59,10 @@ final class CandidateScorer {
                 continue;
             }
             boolean sameVersion = replica.getVersion().equals(request.version());
+            if (!sameVersion && !model.isHeldCanary() && !replica.isInService()) {
+                // A canary is neither promoted in place of the proven version, nor keeps it off its worker.
+                continue;
+            }
             if (!sameVersion && (request.purpose() == Purpose.ROLLOUT || replica.isRetiring())) {
                 inheritsReserve |= request.isPinned() && replica.isPinned();
             } else if (replica.isRetiring()

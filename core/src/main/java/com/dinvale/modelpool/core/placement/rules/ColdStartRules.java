@@ -77,11 +77,11 @@ public final class ColdStartRules {
         long nowNanos = state.getNanos();
         if (model.isHeldCanary()
                 || !model.getDemand().wasRequestedWithin(LOADS.failureExpiryNanos(), nowNanos)
-                || state.getReplicas(model).stream().anyMatch(Replica::isReady)) {
+                || state.getReplicas(model).stream().anyMatch(replica -> replica.isReady() && replica.isInService())) {
             return null;
         }
-        ReplicaVersion version = model.getRollout().getTargetVersion();
-        if (!state.getReplicas(model).isEmpty()) {
+        ReplicaVersion version = model.getRollout().getSafeVersion();
+        if (state.countReplicas(model, Replica::isInService) > 0) {
             ArtifactState artifacts = state.getArtifacts();
             return artifacts.isStoreDown(nowNanos)
                             && artifacts.getHolders(version.getDigest()).isEmpty()

@@ -68,7 +68,8 @@ public final class DemandRules {
         Shortfall shortfall = new Shortfall(
                 0, model.getSlots().getRequiredSlots() - model.getSlots().getSuppliedSlots());
         ReplicaRequest request = new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND);
-        int loadLimit = model.getMaxReplicas() - state.countReplicas(model, replica -> !replica.isRetiring());
+        int loadLimit = model.getMaxReplicas()
+                - state.countReplicas(model, replica -> !replica.isRetiring() && !replica.isOnTrial());
         // Promotions need no scan of the workers, and most requests for an idle model need only one.
         WorkerSearch search = new WorkerSearch(state, request, 0);
         boolean covered = search.placeReplicas(shortfall, Integer.MAX_VALUE).isCovered();
@@ -112,13 +113,13 @@ public final class DemandRules {
         return actions;
     }
 
-    /** A model without a reserve proves a new version on one elastic replica. */
+    /** A model without a reserve proves a new version, or returns to an earlier one, on one elastic replica. */
     private static List<Action> loadCanary(ClusterState state, ModelState model) {
         if (model.getReserveReplicas() > 0 || model.isSearchDelayed(Purpose.ROLLOUT, state.getNanos())) {
             return List.of();
         }
         Rollout rollout = model.getRollout();
-        if (rollout.getPhase() != Rollout.Phase.CANARY || state.countReplicas(model, Replica::isCanary) > 0) {
+        if (!rollout.isReplacing() || state.countReplicas(model, replica -> !replica.isOutdated()) > 0) {
             return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);
         }
         WorkerSearch search = new WorkerSearch(
@@ -128,7 +129,7 @@ public final class DemandRules {
 
     private static List<Action> evictExcess(ClusterState state, ModelState model) {
         if (state.getReplicas(model).size() <= model.getMaxReplicas()
-                || model.getRollout().getPhase() == Rollout.Phase.CANARY) {
+                || model.getRollout().isOnTrial()) {
             return List.of();
         }
         int count = state.countReplicas(
@@ -151,7 +152,7 @@ public final class DemandRules {
         List<Replica> obsolete = state.selectReplicas(
                 model,
                 replica -> !replica.isPinned()
-                        && (state.mustMigrate(replica) || (phase != Rollout.Phase.CANARY && replica.isOutdated())));
+                        && (state.mustMigrate(replica) || (!model.getRollout().isOnTrial() && replica.isOutdated())));
         if (obsolete.isEmpty()) {
             return List.of();
         }
@@ -171,8 +172,10 @@ public final class DemandRules {
                                 && replica.getWorker().isResponsive()
                                 && !replica.isEstablished(nowNanos));
         boolean otherServes = replicas.stream()
-                .anyMatch(replica ->
-                        replica.isServing() && !state.mustMigrate(replica) && !(halted && replica.isOutdated()));
+                .anyMatch(replica -> replica.isServing()
+                        && !replica.isOnTrial()
+                        && !state.mustMigrate(replica)
+                        && !(halted && replica.isOutdated()));
         List<Action> actions = new ArrayList<>();
         for (Replica replica : obsolete) {
             boolean unneeded = !replica.isReady()

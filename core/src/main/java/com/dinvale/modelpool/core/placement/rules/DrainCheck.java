@@ -29,7 +29,8 @@ public final class DrainCheck {
                 .mapToDouble(capacity -> capacity.getOccupancy().getUnreservedSlots())
                 .sum();
         for (ModelState model : state.getModels()) {
-            List<Replica> retained = state.selectReplicas(model, Replica::isPinned);
+            List<Replica> retained =
+                    state.selectReplicas(model, replica -> replica.isPinned() && replica.isInService());
             if (!retained.removeIf(replica -> drained.test(replica.getWorker()))) {
                 continue;
             }

@@ -45,7 +45,7 @@ final class PinnedCapacity {
     }
 
     boolean canHold(ModelState model) {
-        return occupancy.getWorker().allowsRuntime(model.getRollout().getTargetVersion())
+        return occupancy.getWorker().allowsRuntime(model.getRollout().getSafeVersion())
                 && !isFull()
                 && !holdsModel(model)
                 && getFreeBytes() >= model.getMemoryBytes();

@@ -8,7 +8,6 @@ import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Replica;
-import com.dinvale.modelpool.core.placement.state.Rollout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReleaseRules {
     /** In the order in which they apply. */
     public static final List<Rule> RULES = List.of(
+            ReleaseRules::evictUnroutable,
             ReleaseRules::releaseConvertedSlots,
             ReleaseRules::transferReserves,
             ReleaseRules::releaseSurplusReplicas,
@@ -30,7 +30,7 @@ public final class ReleaseRules {
 
     private static boolean isReplaced(ClusterState state, Replica replica) {
         return state.mustMigrate(replica)
-                || (replica.isOutdated() && replica.getModel().getRollout().getPhase() != Rollout.Phase.CANARY);
+                || (replica.isOutdated() && !replica.getModel().getRollout().isOnTrial());
     }
 
     private static @Nullable Replica findSuccessor(ClusterState state, Replica replica) {
@@ -39,6 +39,22 @@ public final class ReleaseRules {
                 : state.getOccupancy(replica.getWorker())
                         .findReplica(other ->
                                 other.getModel() == replica.getModel() && other.isPinned() && !other.isOutdated());
+    }
+
+    /** Evicts the versions that are not in service, and canaries that must move; pinned ones only from a whole reserve. */
+    private static List<Action> evictUnroutable(ClusterState state, ModelState model) {
+        return state
+                .selectReplicas(
+                        model,
+                        replica -> !model.isHeldCanary()
+                                && !replica.isInService()
+                                && (!replica.isOnTrial() || state.mustMigrate(replica))
+                                && (!replica.isProtected() || state.isReserveSatisfied(model, Replica::isServing))
+                                && replica.getWorker().isAssignable())
+                .stream()
+                .<Action>map(
+                        replica -> new Action.Evict(replica, Eviction.Cause.REPLACED, "its version is not in service"))
+                .toList();
     }
 
     /** After a change of priority, a reserve of the other kind is released and then planned again. */
@@ -139,6 +155,7 @@ public final class ReleaseRules {
                 model,
                 replica -> replica.getReservedSlots() > 0
                         && replica.isServing()
+                        && replica.isInService()
                         && replica.getWorker().isAssignable());
         double excess = Replica.sumReservedSlots(holders) - model.getReserveSlots();
         if (excess <= SLOT_TOLERANCE || isReleasePending(state, model)) {

@@ -25,4 +25,9 @@ record ReplicaRequest(
     boolean isStandby() {
         return replicaClass == ReplicaClass.STANDBY;
     }
+
+    /** Returns whether the request is for a held canary, or for a version that has yet to pass its trial. */
+    boolean isCanary() {
+        return model.isHeldCanary() || !version.equals(model.getRollout().getSafeVersion());
+    }
 }

@@ -32,19 +32,24 @@ public final class ReserveRules {
             ReserveRules::addMissingSlots,
             ReserveRules::defragmentWorkers,
             ReserveRules::addReplicasForSlots,
+            ReserveRules::unpinForReserve,
             ReserveRules::promoteForSuspectWorkers,
             ReserveRules::addSlotsToSuccessors,
             ReserveRules::loadSuccessors);
 
     private ReserveRules() {}
 
-    /** Returns the pinned replicas that need not move, on workers that have been silent for less than the limit. */
+    /** Returns whether the replica is pinned and need not move, and its worker has been silent for less than the limit. */
+    private static boolean isRetained(ClusterState state, Replica replica, long silenceLimitNanos) {
+        return replica.isPinned()
+                && replica.getWorker().getSilentNanos() < silenceLimitNanos
+                && !state.mustMigrate(replica);
+    }
+
+    /** Returns the retained replicas that count toward the reserve. */
     private static List<Replica> selectRetained(ClusterState state, ModelState model, long silenceLimitNanos) {
         return state.selectReplicas(
-                model,
-                replica -> replica.isPinned()
-                        && replica.getWorker().getSilentNanos() < silenceLimitNanos
-                        && !state.mustMigrate(replica));
+                model, replica -> isRetained(state, replica, silenceLimitNanos) && replica.isInService());
     }
 
     private static List<Replica> selectRetained(ClusterState state, ModelState model) {
@@ -176,6 +181,32 @@ public final class ReserveRules {
                         .toList();
     }
 
+    /** A replica that is not in service gives up the memory or the slots that the proven version lacks for its reserve. */
+    private static List<Action> unpinForReserve(ClusterState state, ModelState model) {
+        if (model.getPendingCause(Purpose.RESERVE) != PendingCause.NO_CAPACITY) {
+            return List.of();
+        }
+        Shortfall shortfall = computeShortfall(state, model);
+        boolean mayLoad = selectRetained(state, model).size() < model.getMaxReplicas();
+        for (Replica canary : state.selectReplicas(model, replica -> replica.isPinned() && !replica.isInService())) {
+            boolean holdsMissingSlots = shortfall.slots() > SLOT_TOLERANCE && canary.getReservedSlots() > 0;
+            boolean needed = state.findPinnedSibling(canary) != null
+                    ? holdsMissingSlots
+                    : mayLoad
+                            && (holdsMissingSlots || shortfall.replicaCount() > 0)
+                            && canary.getWorker()
+                                    .allowsRuntime(model.getRollout().getSafeVersion())
+                            && state.getOccupancy(canary.getWorker()).canFit(model, Replica::isPinned);
+            if ((needed || !canary.isOnTrial() || state.mustMigrate(canary))
+                    && canary.getWorker().isAssignable()) {
+                return List.of(
+                        new Action.Assign(canary, ReplicaClass.ELASTIC, 0),
+                        new Action.SetPendingCause(model, Purpose.RESERVE, PendingCause.DEFERRED));
+            }
+        }
+        return List.of();
+    }
+
     /** Lets the successors reserve what one outdated replica holds, where only its slots keep it from being released. */
     private static List<Action> addSlotsToSuccessors(ClusterState state, ModelState model) {
         List<Replica> retained = selectRetained(state, model, LIVENESS.suspectNanos());
@@ -194,14 +225,18 @@ public final class ReserveRules {
 
     /** Loads the next batch of the target version. Without a reserve, {@link DemandRules} loads the canary. */
     private static List<Action> loadSuccessors(ClusterState state, ModelState model) {
-        if (model.getReserveReplicas() == 0 || model.isSearchDelayed(Purpose.ROLLOUT, state.getNanos())) {
+        if (model.getReserveReplicas() == 0
+                || model.isSearchDelayed(Purpose.ROLLOUT, state.getNanos())
+                || (model.getRollout().isOnTrial()
+                        && model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED)) {
             return List.of();
         }
         int outdatedCount = 0;
         int pendingCount = 0;
         Shortfall shortfall = Shortfall.computeForReserve(model, List.of());
         double largestSlots = 0;
-        for (Replica replica : selectRetained(state, model)) {
+        long silenceLimitNanos = state.getSilenceLimitNanos(model);
+        for (Replica replica : state.selectReplicas(model, other -> isRetained(state, other, silenceLimitNanos))) {
             if (replica.isOutdated()) {
                 outdatedCount++;
                 largestSlots = Math.max(largestSlots, replica.getReservedSlots());
@@ -213,8 +248,10 @@ public final class ReserveRules {
             }
         }
         Rollout rollout = model.getRollout();
-        double share = rollout.getPhase() == Rollout.Phase.CANARY ? ROLLOUT.canaryShare() : ROLLOUT.batchShare();
-        int count = (int) Math.min(Math.ceil(share * model.getReserveReplicas() - SLOT_TOLERANCE), outdatedCount)
+        int batchCount = (int) Math.ceil(ROLLOUT.batchShare() * model.getReserveReplicas() - SLOT_TOLERANCE);
+        int count = (rollout.getPhase() == Rollout.Phase.CANARY
+                        ? model.getCanaryCount()
+                        : Math.min(batchCount, rollout.isOnTrial() ? 0 : outdatedCount))
                 - pendingCount;
         if (count <= 0 || shortfall.isCovered()) {
             return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);

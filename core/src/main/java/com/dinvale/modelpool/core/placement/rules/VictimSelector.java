@@ -96,7 +96,7 @@ final class VictimSelector {
             } else {
                 selected.add(replica);
                 cost += victim.cost();
-                pressure += replica.isStandby() || replica.getModel() == request.model()
+                pressure += replica.isStandby() || hasSameName(replica)
                         ? 0
                         : computePressureAfterEviction(replica.getModel());
             }
@@ -114,10 +114,31 @@ final class VictimSelector {
         return model.computePressure(slots.getBusySlots(), slots.getMeanReplicaSlots() * (countReplicas(model) - 1));
     }
 
+    /** A held canary has the name of its model. */
+    private boolean hasSameName(Replica replica) {
+        return replica.getModel().getName().equals(request.model().getName());
+    }
+
     private boolean isEvictable(Replica replica) {
         ModelState model = replica.getModel();
         if (replica.isProtected()) {
             return false;
+        }
+        if (hasSameName(replica) && request.isCanary() && replica.isInService() && !model.isHeldCanary()) {
+            // A held canary is extra, so it takes only spare replicas. No canary takes the last one.
+            return (replica.isStandby() || !request.model().isHeldCanary())
+                    && state.countReplicas(model, other -> other.isInService() && other.isServing())
+                                    - evictionCounts.getOrDefault(model, 0)
+                            > 1;
+        }
+        if (hasSameName(replica) && !request.isCanary() && replica.isCanary()) {
+            return request.isPinned()
+                    || (!request.isStandby()
+                            && state.countReplicas(
+                                            request.model(),
+                                            other -> other.getVersion().equals(request.version())
+                                                    && !state.mustMigrate(other))
+                                    == 0);
         }
         if (model == request.model()) {
             // An unpinned replica gives way to a successor, unless a busy model would be left without any.

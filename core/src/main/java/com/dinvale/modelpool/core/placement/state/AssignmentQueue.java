@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,10 @@ final class AssignmentQueue {
             worker.recordAssignment(++lastSequence);
             Assignment.Builder assignment = changes.assignment().setTerm(term).setSequence(lastSequence);
             changes.replicas().forEach(replica -> assignment.addReplicas(replica.takeDesired()));
+            changes.replicas().stream()
+                    .flatMap(replica -> Stream.ofNullable(replica.getModel().findRelayedRouting()))
+                    .distinct()
+                    .forEach(assignment::addRoutings);
             output.accept(worker.getId(), assignment.build());
         }
     }

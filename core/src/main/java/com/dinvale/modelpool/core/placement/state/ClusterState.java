@@ -106,7 +106,8 @@ public final class ClusterState {
 
     /** Returns whether the pinned replicas that pass {@code filter} satisfy the model's reserve. */
     public boolean isReserveSatisfied(ModelState model, Predicate<Replica> filter) {
-        List<Replica> pinned = selectReplicas(model, replica -> replica.isPinned() && filter.test(replica));
+        List<Replica> pinned =
+                selectReplicas(model, replica -> replica.isPinned() && replica.isInService() && filter.test(replica));
         return Shortfall.computeForReserve(model, pinned).isCovered();
     }
 
@@ -223,11 +224,15 @@ public final class ClusterState {
         largestModel = modelsByName.values().stream().min(largestFirst).orElse(null);
     }
 
-    /** Returns the held canary of the model if {@code digest} is its own, and otherwise the model. */
+    /** Returns the held canary of the model if {@code digest} is its own and no longer in service, and otherwise the model. */
     @Nullable
     ModelState findOwner(String name, String digest) {
         ModelState canary = canariesByName.get(name);
-        return canary != null && canary.getPolicy().getActiveDigest().equals(digest) ? canary : modelsByName.get(name);
+        return canary != null
+                        && canary.getPolicy().getActiveDigest().equals(digest)
+                        && !canary.getRollout().isServing(canary.getRollout().getVersion())
+                ? canary
+                : modelsByName.get(name);
     }
 
     void attachReplica(Replica replica) {

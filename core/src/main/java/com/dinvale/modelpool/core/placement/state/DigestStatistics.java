@@ -22,12 +22,4 @@ public record DigestStatistics(long resultCount, long failureCount, long invalid
                 invalidCount + outcomes.getInvalidCount(),
                 latencies);
     }
-
-    long countErrors() {
-        return failureCount + invalidCount;
-    }
-
-    long countRequests() {
-        return resultCount + countErrors();
-    }
 }

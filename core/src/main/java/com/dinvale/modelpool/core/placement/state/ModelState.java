@@ -7,10 +7,13 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLO
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +39,14 @@ public final class ModelState {
     private @Nullable PlacementEvent lastFailure;
 
     /** {@code parent} is the model whose held canary this is, if it is one. */
-    ModelState(ModelPolicy policy, @Nullable ModelState parent, long nowNanos) {
+    ModelState(ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent, long nowNanos) {
         this.policy = policy;
         heldCanary = parent != null;
         demand = parent == null ? new DemandEstimator() : parent.demand;
         history = parent == null ? new VersionHistory() : parent.history;
         slots = new SlotEstimate(nowNanos);
         changedNanos = nowNanos;
+        history.setRecord(record);
         rollout = startRollout();
     }
 
@@ -108,7 +112,7 @@ public final class ModelState {
     }
 
     public long getMemoryBytes() {
-        return rollout.getTargetVersion().getMemoryBytes();
+        return rollout.getSafeVersion().getMemoryBytes();
     }
 
     public @Nullable ApprovedArtifact findArtifact(String digest) {
@@ -133,6 +137,12 @@ public final class ModelState {
         return getReserveSlots() / Math.max(1, getReserveReplicas());
     }
 
+    /** Returns how many replicas a version has during its trial. */
+    public int getCanaryCount() {
+        return Math.max(
+                1, (int) Math.ceil(PlacementThresholds.ROLLOUT.canaryShare() * getReserveReplicas() - SLOT_TOLERANCE));
+    }
+
     public int getMaxReplicas() {
         return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
     }
@@ -150,7 +160,7 @@ public final class ModelState {
     }
 
     public boolean isFailingToLoad(long nowNanos) {
-        return backoffs.isFailing(rollout.getTargetVersion(), nowNanos);
+        return backoffs.isFailing(rollout.getSafeVersion(), nowNanos);
     }
 
     public PendingCause getPendingCause(Purpose purpose) {
@@ -203,42 +213,50 @@ public final class ModelState {
         changedNanos = nowNanos;
     }
 
-    void setPolicy(ModelPolicy next) {
+    VersionHistory getHistory() {
+        return history;
+    }
+
+    /** Returns the routing for workers to relay; null if the policy leaves no choice of version. */
+    @Nullable
+    ModelRouting findRelayedRouting() {
+        return policy.getApprovedCount() > 1 || policy.hasPreviousVersion() ? history.findRouting() : null;
+    }
+
+    void setPolicy(ModelPolicy next, RolloutRecord record) {
         policy = next;
         history.retainVersions(version -> findArtifact(version.getDigest()) != null);
-        if (!createVersion(next.getActiveDigest()).equals(rollout.getVersion())) {
+        history.setRecord(record);
+        if (!rollout.getProgress().getVersion().equals(rollout.getVersion())) {
             rollout = startRollout();
         }
     }
 
     private Rollout startRollout() {
-        ReplicaVersion version = createVersion(policy.getActiveDigest());
-        backoffs.clearFailures(version);
+        Rollout started = new Rollout(history, heldCanary);
+        backoffs.clearFailures(started.getVersion());
         history.resetStatistics();
         peakMemoryBytes = 0;
-        return new Rollout(version, history, heldCanary);
+        return started;
     }
 
-    private ReplicaVersion createVersion(String digest) {
-        return digest.isEmpty()
-                ? Rollout.NO_VERSION
-                : ReplicaVersion.newBuilder()
-                        .setDigest(digest)
-                        .setRuntime(policy.getRuntime())
-                        .setMemoryBytes(policy.getMemoryBytes())
-                        .build();
-    }
-
-    void updateRollout(Rollout.Observation replicas, long nowNanos) {
-        rollout.updatePhase(
-                replicas,
-                policy.hasPreviousVersion() ? policy.getPreviousVersion() : createVersion(policy.getPreviousDigest()),
-                nowNanos);
-    }
-
-    void recordOutcomes(DigestOutcomes digestOutcomes, long nowNanos) {
-        history.recordOutcomes(
-                digestOutcomes, heldCanary || rollout.isUnderEvaluation(digestOutcomes.getDigest()), nowNanos);
+    /** {@code canary} is this model's held canary, if it has one. */
+    void recordOutcomes(DigestOutcomes counts, @Nullable ModelState canary, long nowNanos) {
+        ReplicaVersion reported = ReplicaVersion.newBuilder()
+                .setDigest(counts.getDigest())
+                .setRuntime(counts.getRuntime())
+                .setMemoryBytes(counts.getMemoryBytes())
+                .build();
+        RolloutRecord record = history.getRecord();
+        // Outcomes that may be those of the proven version prove nothing about another.
+        boolean proven = RolloutRecords.matchesVersion(
+                reported, record.hasFallback() ? record.getFallback() : rollout.getVersion());
+        history.recordOutcomes(counts, !proven, nowNanos);
+        if (canary != null && RolloutRecords.matchesVersion(reported, canary.rollout.getVersion())) {
+            canary.rollout.recordOutcomes(counts, nowNanos);
+        } else if (!proven && RolloutRecords.matchesVersion(reported, rollout.getVersion())) {
+            rollout.recordOutcomes(counts, nowNanos);
+        }
     }
 
     /** {@code loaded} says that this leader has seen the load, and has not only discovered the replica. */

@@ -5,20 +5,14 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SEC
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
-import com.dinvale.modelpool.api.proto.ReplicaVersion;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
-/** Derives each model's demand, supply and rollout phase from the gateways' reports and the model's replicas. */
+/** Derives each model's demand and supply from the gateways' reports and the model's replicas. */
 public final class ModelTracker {
     private final ClusterState state;
-    private final EventLog events;
 
-    public ModelTracker(ClusterState state, EventLog events) {
+    public ModelTracker(ClusterState state) {
         this.state = state;
-        this.events = events;
     }
 
     public void applyDemand(String gatewayId, ModelDemand demand, long intervalNanos) {
@@ -34,8 +28,7 @@ public final class ModelTracker {
             canary.getSlots().recordDemand(demand, nowNanos);
         }
         for (DigestOutcomes outcomes : demand.getDigestsList()) {
-            Objects.requireNonNull(state.findOwner(demand.getModel(), outcomes.getDigest()))
-                    .recordOutcomes(outcomes, nowNanos);
+            model.recordOutcomes(outcomes, canary, nowNanos);
         }
     }
 
@@ -65,6 +58,7 @@ public final class ModelTracker {
         for (Replica replica : replicas) {
             // The reserve replaces its own replicas, so a pinned one counts until it is gone.
             if (replica.getWorker().getSilentNanos() < silenceLimitNanos
+                    && !replica.isOnTrial()
                     && (replica.isPinned() || !replica.isRetiring())) {
                 double slots = state.estimateSlots(replica);
                 residentSlots += slots;
@@ -73,46 +67,5 @@ public final class ModelTracker {
             steady &= replica.isStandby() || (replica.isServing() && nowNanos - replica.getReadyNanos() > SECOND);
         }
         model.getSlots().updateSupply(suppliedSlots, residentSlots / Math.max(1, replicas.size()), steady, nowNanos);
-    }
-
-    public void updateRollout(ModelState model) {
-        long nowNanos = state.getNanos();
-        Rollout rollout = model.getRollout();
-        Rollout.Phase before = rollout.getPhase();
-        if (before == Rollout.Phase.COMPLETE) {
-            return;
-        }
-        boolean wasReplacing = rollout.isReplacing();
-        Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>();
-        long soakNanos = -1;
-        boolean loading = model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED;
-        for (Replica replica : state.getReplicas(model)) {
-            readyCounts.merge(replica.getVersion(), replica.isReady() ? 1 : 0, Integer::sum);
-            if (replica.getVersion().equals(rollout.getVersion())) {
-                soakNanos = Math.max(soakNanos, replica.isServing() ? nowNanos - replica.getReadyNanos() : -1);
-                loading |= replica.isPinned() && !replica.isReady();
-            }
-        }
-        model.updateRollout(
-                new Rollout.Observation(
-                        readyCounts, soakNanos, loading, model.getDemand().isIdle(nowNanos)),
-                nowNanos);
-        if (rollout.getPhase() != before) {
-            model.markChanged(nowNanos);
-            if (rollout.getPhase() == Rollout.Phase.HALTED) {
-                model.retrySearches();
-            }
-            if (rollout.getPhase() == Rollout.Phase.HALTED
-                    || (wasReplacing && rollout.getPhase() != Rollout.Phase.LOADING)) {
-                events.addEvent(
-                        PlacementEvent.Kind.ROLLOUT,
-                        "",
-                        model.getName(),
-                        rollout.getVersion().getDigest(),
-                        "",
-                        EventLog.formatKeyword(rollout.getPhase()),
-                        rollout.getHaltReason());
-            }
-        }
     }
 }

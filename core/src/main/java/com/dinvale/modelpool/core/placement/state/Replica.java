@@ -127,14 +127,24 @@ public final class Replica {
 
     /** Returns whether the replica has a version under evaluation beside the one that serves. */
     public boolean isCanary() {
-        return (model.isHeldCanary() || model.getRollout().getPhase() == Rollout.Phase.CANARY) && !isOutdated();
+        return (model.isHeldCanary() || model.getRollout().isOnTrial()) && !isOutdated();
+    }
+
+    /** Returns whether the replica is the canary of a rollout, as opposed to a held one. */
+    public boolean isOnTrial() {
+        return model.getRollout().isOnTrial() && !isOutdated();
+    }
+
+    /** Returns whether gateways may send any request to the replica's version. No other counts toward the reserve. */
+    public boolean isInService() {
+        return model.getRollout().isServing(version);
     }
 
     /** Returns whether this replica can replace another: the gateways know it, and its version is proven. */
     public boolean isEstablished(long nowNanos) {
         return isServing()
                 && !worker.isLinkMissing()
-                && (model.isHeldCanary() || !isCanary())
+                && (model.isHeldCanary() || isInService())
                 && nowNanos - readyNanos >= LIVENESS.propagationNanos();
     }
 

@@ -2,31 +2,41 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.ROLLOUT;
+import static com.dinvale.modelpool.core.rollout.RolloutRecords.NO_VERSION;
 
+import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
-import java.util.Comparator;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one model toward a version: a digest, a runtime and an amount of memory.
+ * The progress of one model toward a version: a digest, a runtime and an amount of memory. Its stage is in the replicated
+ * {@link RolloutRecord}. This class proposes the next one, and the planner acts on that only once it is committed.
  *
  * <pre>
- * LOADING -> CANARY     replicas of an earlier version serve; they stay until this one is proven
- * CANARY  -> ROLLING    it has served without more errors than the earlier one
- * LOADING -> ROLLING    other versions have replicas, but none of them can be restored
- * any but HELD -> COMPLETE   its replicas are ready, and no other version has any
- * any but COMPLETE -> HALTED   it fails or breaks the signature; the earlier version is restored
- * HALTED  -> LOADING    the earlier version is revoked
- * HELD                  a canary that only the operator promotes; once HALTED, it has no replicas
+ * UNCHECKED -> TRIAL      its signature breaks no client of the proven version; a held canary goes no further
+ * TRIAL     -> ROLLING    it has served its share without more errors than the proven version
+ * ROLLING   -> COMPLETE   its replicas are ready, and no other version has any
+ * any but COMPLETE -> HALTED   it fails, and there is a proven version to fall back on
  * </pre>
  */
 public final class Rollout {
-    /** The version of a model that has nothing to load. */
-    static final ReplicaVersion NO_VERSION = ReplicaVersion.getDefaultInstance();
+    private static final int MAX_PROVEN_VERSIONS = 8;
+    private static final int MAX_SIGNATURE_BYTES = 4096;
+    private static final int MAX_REASON_LENGTH = 2000;
 
-    /** See the transitions above. */
+    /** The stage as operators see it. {@code LOADING} is a version that has no replicas of another to replace. */
     public enum Phase {
         LOADING,
         CANARY,
@@ -43,22 +53,39 @@ public final class Rollout {
      * @param soakNanos the longest time for which a replica of the new version has served; negative if none does
      * @param loading pinned replicas of the new version are not ready yet
      * @param idle the model gets no requests
+     * @param unloadable the version that should serve has no ready replica, and cannot get one
+     * @param unreported no gateway reaches this leader, so it would not learn of errors
      */
-    record Observation(Map<ReplicaVersion, Integer> readyCounts, long soakNanos, boolean loading, boolean idle) {}
+    record Observation(
+            Map<ReplicaVersion, Integer> readyCounts,
+            long soakNanos,
+            boolean loading,
+            boolean idle,
+            boolean unloadable,
+            boolean unreported) {}
 
     private final ReplicaVersion version;
     private final VersionHistory history;
-    private Phase phase;
-    private ReplicaVersion fallback = NO_VERSION;
-    private String haltReason = "";
-    private int readyCount;
-    private int replicaFailureCount;
-    private String lastFailureMessage = "";
+    private final boolean held;
+    private final Evaluation evaluation;
+    private boolean replacing;
+    private String waitReason = "";
+    /** Since when the version has been ready for its next verdict, if it is. */
+    private @Nullable Long soakStartNanos;
 
-    Rollout(ReplicaVersion version, VersionHistory history, boolean held) {
-        this.version = version;
+    private Stage soakStage = Stage.UNCHECKED;
+    private Phase loggedPhase;
+
+    Rollout(VersionHistory history, boolean held) {
         this.history = history;
-        phase = held ? Phase.HELD : Phase.LOADING;
+        this.held = held;
+        version = getProgress().getVersion();
+        evaluation = new Evaluation(version);
+        loggedPhase = getPhase();
+    }
+
+    VersionProgress getProgress() {
+        return held ? history.getRecord().getCanary() : history.getRecord().getActive();
     }
 
     public ReplicaVersion getVersion() {
@@ -66,142 +93,212 @@ public final class Rollout {
     }
 
     public Phase getPhase() {
-        return phase;
+        return switch (getProgress().getStage()) {
+            case UNCHECKED, TRIAL -> held ? Phase.HELD : replacing ? Phase.CANARY : Phase.LOADING;
+            case ROLLING -> replacing ? Phase.ROLLING : Phase.LOADING;
+            case COMPLETE -> Phase.COMPLETE;
+            case HALTED, UNRECOGNIZED -> Phase.HALTED;
+        };
+    }
+
+    /** Returns the phase at the previous call. */
+    Phase takeLoggedPhase() {
+        Phase before = loggedPhase;
+        loggedPhase = getPhase();
+        return before;
     }
 
     public String getHaltReason() {
-        return haltReason;
+        return getProgress().getHaltReason();
+    }
+
+    /** Returns what keeps a version that has served for long enough from its next stage; empty if nothing does. */
+    public String getWaitReason() {
+        return waitReason;
     }
 
     /** Returns the version that every replica should end up with; its digest is empty if there is none. */
     public ReplicaVersion getTargetVersion() {
-        return phase == Phase.HALTED ? fallback : version;
+        return getPhase() != Phase.HALTED
+                ? version
+                : held ? NO_VERSION : history.getRecord().getFallback();
     }
 
-    /** Returns the version for replicas that are needed now. Until the new one is proven, it is the earlier one. */
+    /** Returns the version for replicas that are needed now. Until the new one has passed its trial, it is the earlier one. */
     public ReplicaVersion getSafeVersion() {
-        return phase == Phase.CANARY ? fallback : getTargetVersion();
+        return isOnTrial() ? history.getRecord().getFallback() : getTargetVersion();
     }
 
     /** Returns whether replicas of other versions are being replaced. */
     public boolean isReplacing() {
-        return phase == Phase.CANARY || phase == Phase.ROLLING;
+        return getPhase() == Phase.CANARY || getPhase() == Phase.ROLLING;
     }
 
-    boolean isUnderEvaluation(String digest) {
-        return phase != Phase.COMPLETE && phase != Phase.HALTED && digest.equals(version.getDigest());
+    /** Returns whether this is the rollout of the active version, and that has yet to pass its trial. */
+    public boolean isOnTrial() {
+        return !held && RolloutRecords.isOnTrial(history.getRecord());
+    }
+
+    /** Returns whether gateways may send any request to {@code other}. */
+    boolean isServing(ReplicaVersion other) {
+        return history.getServingVersions().contains(other);
+    }
+
+    void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
+        evaluation.recordOutcomes(outcomes, nowNanos);
     }
 
     void recordReady(ReplicaVersion loaded) {
-        readyCount += loaded.equals(version) ? 1 : 0;
+        if (loaded.equals(version)) {
+            evaluation.recordReady();
+        }
     }
 
-    /** A failed fetch or a rejection says nothing about the version; such loads only back off. */
     void recordFailure(ReplicaVersion failed, ReplicaFailure failure) {
-        if (failed.equals(version)
-                && failure.getKind() != ReplicaFailure.Kind.FETCH_FAILED
-                && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
-            replicaFailureCount++;
-            lastFailureMessage = failure.getMessage();
-            if (readyCount == 0) {
-                history.recordFailed(version);
+        if (failed.equals(version)) {
+            evaluation.recordFailure(failure);
+        }
+    }
+
+    /** Returns the record that should be committed next, which may be the current one. */
+    RolloutRecord proposeRecord(Observation replicas, ModelPolicy policy, long nowNanos) {
+        RolloutRecord record = history.getRecord();
+        Stage stage = getProgress().getStage();
+        Set<ReplicaVersion> loaded = replicas.readyCounts().keySet();
+        boolean replaced = loaded.stream().allMatch(version::equals);
+        replacing = !replaced
+                || (isOnTrial() && replicas.unloadable())
+                || ((replacing || isOnTrial()) && !loaded.isEmpty());
+        waitReason = "";
+        if (stage == Stage.COMPLETE || (held && stage == Stage.HALTED)) {
+            return record;
+        }
+        RolloutRecord.Builder next = record.toBuilder();
+        if (!held) {
+            next.clearOutgoing()
+                    .addAllOutgoing(record.getOutgoingList().stream()
+                            .filter(loaded::contains)
+                            .toList());
+        }
+        boolean ready = replicas.soakNanos() >= 0;
+        boolean finished = ready && replaced && !replicas.loading();
+        if (!held && !record.hasFallback()) {
+            return ready ? recordProven(next, policy, finished ? Stage.COMPLETE : stage) : next.build();
+        }
+        if (stage == Stage.HALTED) {
+            return next.build();
+        }
+        String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos));
+        failure = failure != null || stage == Stage.ROLLING ? failure : findBreakingChange();
+        if (failure != null) {
+            return recordHalt(next, failure);
+        }
+        if (stage == Stage.UNCHECKED && isSignatureChecked(replicas)) {
+            getProgress(next).setStage(Stage.TRIAL);
+        }
+        boolean soaking =
+                !held && !replicas.unreported() && (stage == Stage.TRIAL ? ready : stage == Stage.ROLLING && finished);
+        if (!soaking || stage != soakStage) {
+            soakStage = stage;
+            soakStartNanos = null;
+            evaluation.restartVerdict();
+        }
+        if (!held && evaluation.hasOnlyErrors()) {
+            getProgress(next).setResultRequired(true);
+        }
+        waitReason = replicas.unreported() ? "no gateway reports to the leader" : "";
+        return soaking ? proposeNextStage(next, replicas, policy, nowNanos) : next.build();
+    }
+
+    private RolloutRecord proposeNextStage(
+            RolloutRecord.Builder next, Observation replicas, ModelPolicy policy, long nowNanos) {
+        soakStartNanos = Objects.requireNonNullElse(soakStartNanos, nowNanos);
+        long soakNanos = Math.min(replicas.soakNanos(), nowNanos - soakStartNanos);
+        if (soakNanos < computeRequiredSoakNanos(replicas.idle())) {
+            return next.build();
+        }
+        Evaluation.Verdict verdict = evaluation.decideVerdict(
+                history.computeBaselineErrorRatio(nowNanos),
+                soakNanos >= ROLLOUT.maxSoakNanos(),
+                getProgress().getResultRequired(),
+                nowNanos);
+        return switch (verdict.kind()) {
+            case FAILED -> recordHalt(next, verdict.reason());
+            case PASSED -> {
+                getProgress(next).setStage(Stage.ROLLING).clearResultRequired();
+                yield isOnTrial() ? next.build() : recordProven(next.clearFallback(), policy, Stage.COMPLETE);
             }
-        }
+            case PENDING -> {
+                waitReason = verdict.reason();
+                yield next.build();
+            }
+        };
     }
 
-    /** {@code previous} is the policy's previous version, or {@link #NO_VERSION}. */
-    void updatePhase(Observation replicas, ReplicaVersion previous, long nowNanos) {
-        if (phase == Phase.HELD) {
-            haltOnFailure(Objects.requireNonNullElse(history.findLastProven(), NO_VERSION), nowNanos);
-            return;
+    private long computeRequiredSoakNanos(boolean idle) {
+        long requestCount = evaluation.countRequests();
+        if (!isOnTrial()) {
+            // A canary without a slot, or with a share of very few requests, may have had none.
+            return requestCount > 0 || idle ? 0 : ROLLOUT.maxSoakNanos();
         }
-        // The history has dropped a fallback that was revoked.
-        boolean halted = phase == Phase.HALTED && (fallback.equals(NO_VERSION) || history.wasProven(fallback));
-        if (halted || phase == Phase.COMPLETE) {
-            return;
-        }
-        haltReason = "";
-        fallback = selectFallback(replicas.readyCounts(), previous);
-        boolean fallbackServes = replicas.readyCounts().getOrDefault(fallback, 0) > 0;
-        if (fallbackServes) {
-            history.recordProven(fallback);
-        }
-        if (!fallback.equals(NO_VERSION) && haltOnFailure(fallback, nowNanos)) {
-            history.recordProven(fallback);
-            return;
-        }
-        boolean proven = phase == Phase.ROLLING || !history.wasProven(fallback) || hasSoaked(replicas, nowNanos);
-        if (!replicas.readyCounts().keySet().stream().allMatch(version::equals)) {
-            phase = proven || !fallbackServes ? Phase.ROLLING : Phase.CANARY;
-        } else if (proven && replicas.soakNanos() >= 0 && !replicas.loading()) {
-            phase = Phase.COMPLETE;
-            history.recordProven(version);
-        } else {
-            phase = Phase.LOADING;
-        }
-    }
-
-    /** A new leader has proven nothing. It relies on the policy, or on a version with more ready replicas. */
-    private ReplicaVersion selectFallback(Map<ReplicaVersion, Integer> readyCounts, ReplicaVersion previous) {
-        ReplicaVersion selected = history.findLastProven();
-        if (selected == null && readyCounts.getOrDefault(previous, 0) == 0) {
-            selected = readyCounts.keySet().stream()
-                    .filter(other -> readyCounts.getOrDefault(other, 0) > readyCounts.getOrDefault(version, 0))
-                    .max(Comparator.comparing(other -> readyCounts.getOrDefault(other, 0)))
-                    .orElse(history.hasFailed(previous) ? NO_VERSION : previous);
-        }
-        return selected == null ? previous : selected.equals(version) ? NO_VERSION : selected;
-    }
-
-    private boolean hasSoaked(Observation replicas, long nowNanos) {
-        long requestCount = getStatistics().countRequests();
-        long requiredNanos = requestCount >= ROLLOUT.sufficientRequestCount()
+        return requestCount >= ROLLOUT.sufficientRequestCount()
                 ? ROLLOUT.minSoakNanos()
-                : requestCount >= LOADS.failureCount() || replicas.idle()
-                        ? ROLLOUT.idleSoakNanos()
-                        : ROLLOUT.maxSoakNanos();
-        return replicas.soakNanos() >= requiredNanos && computeErrorEvidence(nowNanos) == 0;
+                : requestCount >= LOADS.failureCount() || idle ? ROLLOUT.idleSoakNanos() : ROLLOUT.maxSoakNanos();
     }
 
-    private boolean haltOnFailure(ReplicaVersion earlier, long nowNanos) {
-        // Going back to a version that has served before may undo a change of the signature.
-        String change = history.wasProven(version)
-                ? null
-                : SignatureCheck.findBreakingChange(history.getSignature(earlier), history.getSignature(version));
-        String name = version.getDigest() + " (" + version.getRuntime() + ", " + version.getMemoryBytes() + " bytes)";
-        if (replicaFailureCount >= LOADS.failureCount() && 2 * replicaFailureCount > readyCount) {
-            haltReason = replicaFailureCount + " replicas of " + name + " failed; the last with: " + lastFailureMessage;
-        } else if (change != null) {
-            haltReason = name + " would break existing clients: " + change;
-        } else if (history.wasProven(earlier) && computeErrorEvidence(nowNanos) >= ROLLOUT.errorEvidence()) {
-            haltReason = getStatistics().countErrors() + " of "
-                    + getStatistics().countRequests() + " requests failed or were rejected on " + name;
-        } else {
-            return false;
+    private VersionProgress.Builder getProgress(RolloutRecord.Builder record) {
+        return held ? record.getCanaryBuilder() : record.getActiveBuilder();
+    }
+
+    /** Going back to a version that has served before may undo a change of the signature. */
+    private boolean isReturn() {
+        return RolloutRecords.findLastProven(
+                        history.getRecord(),
+                        other -> other.getDigest().equals(version.getDigest())
+                                && other.getRuntime().equals(version.getRuntime()))
+                != null;
+    }
+
+    private @Nullable ModelSignature findServingSignature() {
+        return history.findSignature(history.getServingVersions().getFirst());
+    }
+
+    private boolean isSignatureChecked(Observation replicas) {
+        return history.findSignature(version) != null
+                && (isReturn() || replicas.unloadable() || findServingSignature() != null);
+    }
+
+    private @Nullable String findBreakingChange() {
+        ModelSignature earlier = findServingSignature();
+        ModelSignature own = history.findSignature(version);
+        String change =
+                earlier == null || own == null || isReturn() ? null : SignatureCheck.findBreakingChange(earlier, own);
+        return change == null ? null : Evaluation.formatVersion(version) + " would break existing clients: " + change;
+    }
+
+    private RolloutRecord recordHalt(RolloutRecord.Builder next, String reason) {
+        // Its replicas hold a part of the reserve, so they serve until they are replaced.
+        if (getProgress().getStage() == Stage.ROLLING) {
+            next.addOutgoing(version);
         }
-        phase = Phase.HALTED;
-        history.recordFailed(version);
-        return true;
+        int[] codePoints = reason.codePoints().limit(MAX_REASON_LENGTH).toArray();
+        getProgress(next).setStage(Stage.HALTED).setHaltReason(new String(codePoints, 0, codePoints.length));
+        return next.build();
     }
 
-    private DigestStatistics getStatistics() {
-        return history.getStatistics(version.getDigest());
-    }
-
-    /**
-     * Returns the log-likelihood ratio of the measured error ratio against the tolerated one, or 0 if it is no higher.
-     * Requests that also fail on the earlier version, such as those of a faulty client, are thus not held against it.
-     */
-    private double computeErrorEvidence(long nowNanos) {
-        double baseline = history.computeBaselineErrorRatio(nowNanos);
-        double tolerated = baseline + ROLLOUT.errorMargin() * (1 - baseline);
-        double requestCount = (double) getStatistics().countRequests();
-        double resultCount = (double) getStatistics().resultCount();
-        double errorCount = requestCount - resultCount;
-        if (errorCount <= tolerated * requestCount) {
-            return 0;
+    private RolloutRecord recordProven(RolloutRecord.Builder next, ModelPolicy policy, Stage stage) {
+        List<ProvenVersion> others = RolloutRecords.retainProven(next.build(), other -> !other.equals(version))
+                .getProvenList();
+        next.clearProven().getActiveBuilder().setStage(stage);
+        others.stream()
+                .skip(Math.max(0, others.size() + 1 - MAX_PROVEN_VERSIONS))
+                .forEach(other -> next.addProven(other.toBuilder().clearSignature()));
+        ProvenVersion.Builder proven =
+                next.addProvenBuilder().setVersion(version).setMemoryDerived(policy.getMemoryDerived());
+        ModelSignature signature = history.findSignature(version);
+        if (signature != null && signature.getSerializedSize() <= MAX_SIGNATURE_BYTES) {
+            proven.setSignature(signature);
         }
-        return errorCount * StrictMath.log(errorCount / requestCount / tolerated)
-                + (resultCount == 0 ? 0 : resultCount * StrictMath.log(resultCount / requestCount / (1 - tolerated)));
+        return next.build();
     }
 }

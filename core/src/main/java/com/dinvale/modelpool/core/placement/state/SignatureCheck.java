@@ -2,34 +2,29 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.TensorSpec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the changes of a signature that break the clients of the earlier one. */
 final class SignatureCheck {
     private SignatureCheck() {}
 
-    /**
-     * Returns the first such change, or null. A signature without outputs is unknown, and breaks nothing. Changes of
-     * optional inputs, which may be weights that no client sends, are left to the rollout's count of rejected requests.
-     */
+    /** Returns the first such change, or null. A signature without outputs is unknown, and breaks nothing. */
     static @Nullable String findBreakingChange(ModelSignature earlier, ModelSignature next) {
         if (earlier.getOutputsCount() == 0 || next.getOutputsCount() == 0) {
             return null;
         }
-        List<TensorSpec> nextInputs = new ArrayList<>(next.getInputsList());
-        nextInputs.addAll(next.getOptionalInputsList());
+        List<TensorSpec> nextInputs = listInputs(next);
         boolean truncated = next.getOptionalInputCount() > next.getOptionalInputsCount();
-        for (TensorSpec input : earlier.getInputsList()) {
+        for (TensorSpec input : listInputs(earlier)) {
             TensorSpec other = findByName(nextInputs, input);
             if (other == null ? !truncated : !hasDatatype(other, input)) {
                 return "it lacks the " + describeTensor("input", input);
             }
             if (other != null && !acceptsShape(other, input)) {
-                return "the shape of the " + describeTensor("input", input) + " is " + other.getShapeList() + ", not "
-                        + input.getShapeList();
+                return describeShape("input", other, input);
             }
         }
         for (TensorSpec input : next.getInputsList()) {
@@ -42,8 +37,21 @@ final class SignatureCheck {
             if (other == null || !hasDatatype(other, output)) {
                 return "it lacks the " + describeTensor("output", output);
             }
+            if (!acceptsShape(output, other)) {
+                return describeShape("output", other, output);
+            }
         }
         return null;
+    }
+
+    private static List<TensorSpec> listInputs(ModelSignature signature) {
+        return Stream.concat(signature.getInputsList().stream(), signature.getOptionalInputsList().stream())
+                .toList();
+    }
+
+    private static String describeShape(String role, TensorSpec next, TensorSpec earlier) {
+        return "the shape of the " + describeTensor(role, earlier) + " is " + next.getShapeList() + ", not "
+                + earlier.getShapeList();
     }
 
     private static @Nullable TensorSpec findByName(List<TensorSpec> tensors, TensorSpec expected) {
@@ -57,14 +65,14 @@ final class SignatureCheck {
         return tensor.getDatatype().equals(expected.getDatatype());
     }
 
-    /** An empty shape may stand for an unknown rank. */
-    private static boolean acceptsShape(TensorSpec next, TensorSpec earlier) {
-        return next.getShapeCount() == 0
-                || earlier.getShapeCount() == 0
-                || (next.getShapeCount() == earlier.getShapeCount()
-                        && IntStream.range(0, next.getShapeCount())
-                                .allMatch(index ->
-                                        next.getShape(index) < 0 || next.getShape(index) == earlier.getShape(index)));
+    /** Returns whether every shape of {@code sent} is one of {@code accepted}. An empty shape may stand for an unknown rank. */
+    private static boolean acceptsShape(TensorSpec accepted, TensorSpec sent) {
+        return accepted.getShapeCount() == 0
+                || sent.getShapeCount() == 0
+                || (accepted.getShapeCount() == sent.getShapeCount()
+                        && IntStream.range(0, accepted.getShapeCount())
+                                .allMatch(index -> accepted.getShape(index) < 0
+                                        || accepted.getShape(index) == sent.getShape(index)));
     }
 
     private static String describeTensor(String role, TensorSpec tensor) {

@@ -8,7 +8,7 @@ import com.dinvale.modelpool.api.proto.ModelDemand;
 
 /** The slots that one model's demand needs, and those that its replicas can get. */
 public final class SlotEstimate {
-    private final DurationSamples serviceTimes = new DurationSamples();
+    private DurationSamples serviceTimes = new DurationSamples();
     private long serviceNanos;
     private long serviceSampleNanos;
     private double admittedRate;
@@ -101,6 +101,11 @@ public final class SlotEstimate {
                     : (long) (differenceNanos * seconds / (differenceNanos > 0 ? DEMAND.serviceRiseSeconds() : 1));
             serviceSampleNanos = nowNanos;
         }
+    }
+
+    /** Forgets the samples, which include those of a version that has left. */
+    void clearServiceTimes() {
+        serviceTimes = new DurationSamples();
     }
 
     /** A replica's warm-up request is the estimate until gateways report. */

@@ -8,6 +8,8 @@ import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -113,7 +115,7 @@ public final class StateWriter {
         assignments.addEviction(replica.getWorker(), name, replica.getDigest(), cause);
     }
 
-    public void applyPolicy(PolicySnapshot next) {
+    public void applyPolicy(PolicySnapshot next, RolloutLedger ledger) {
         for (ModelState model : state.getModels()) {
             ModelPolicy policy = next.findModel(model.getName());
             if (policy == null) {
@@ -123,7 +125,7 @@ public final class StateWriter {
                 state.removeModel(model);
             }
         }
-        next.getPolicy().getModelsList().forEach(this::applyModel);
+        next.getPolicy().getModelsList().forEach(policy -> applyModel(policy, ledger));
         state.setPolicy(next);
         Set<String> cordoned = Set.copyOf(next.getPolicy().getCordonedWorkersList());
         for (Occupancy occupancy : state.getOccupancies()) {
@@ -138,16 +140,17 @@ public final class StateWriter {
         assignments.flushUrgent();
     }
 
-    private void applyModel(ModelPolicy policy) {
+    private void applyModel(ModelPolicy policy, RolloutLedger ledger) {
         ModelState known = state.findModel(policy.getName());
         if (known != null && known.getPolicy().equals(policy)) {
             return;
         }
-        ModelState model = updateModel(known, policy, null);
+        RolloutRecord record = ledger.getRecord(policy);
+        ModelState model = updateModel(known, policy, record, null);
         ModelState canary = state.findHeldCanary(policy.getName());
         if (canary != null && !canary.getPolicy().getActiveDigest().equals(policy.getCanaryDigest())) {
             for (Replica replica : List.copyOf(state.getReplicas(canary))) {
-                if (replica.getDigest().equals(policy.getActiveDigest())) {
+                if (replica.getDigest().equals(policy.getActiveDigest()) || replica.isInService()) {
                     moveReplica(replica, model);
                 } else {
                     evictReplica(replica, Eviction.Cause.REPLACED, "the canary was aborted");
@@ -157,18 +160,19 @@ public final class StateWriter {
             canary = null;
         }
         if (!policy.getCanaryDigest().isEmpty()) {
-            ModelState held = updateModel(canary, createCanaryPolicy(policy), model);
-            state.selectReplicas(model, replica -> !replica.isPinned()).stream()
+            ModelState held = updateModel(canary, createCanaryPolicy(policy), record, model);
+            state.selectReplicas(model, replica -> !replica.isPinned() && !replica.isInService()).stream()
                     .filter(replica -> replica.getDigest().equals(policy.getCanaryDigest()))
                     .forEach(replica -> moveReplica(replica, held));
         }
     }
 
-    private ModelState updateModel(@Nullable ModelState known, ModelPolicy policy, @Nullable ModelState parent) {
-        ModelState model = known != null ? known : new ModelState(policy, parent, state.getNanos());
+    private ModelState updateModel(
+            @Nullable ModelState known, ModelPolicy policy, RolloutRecord record, @Nullable ModelState parent) {
+        ModelState model = known != null ? known : new ModelState(policy, record, parent, state.getNanos());
         state.putModel(model);
         Rollout before = model.getRollout();
-        model.setPolicy(policy);
+        model.setPolicy(policy, record);
         model.markChanged(state.getNanos());
         model.retrySearches();
         for (Replica replica : List.copyOf(state.getReplicas(model))) {

@@ -3,61 +3,65 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
 
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What this leader has seen of the versions of one model. Its rollout and its held canary share it. */
+/** One model's record, and what this leader has seen of its versions. Its rollout and its held canary share it. */
 final class VersionHistory {
     private final Map<ReplicaVersion, ModelSignature> signatures = new HashMap<>();
-    /** The versions that have served in place of all others, the latest last. */
-    private final SequencedSet<ReplicaVersion> provenVersions = new LinkedHashSet<>();
-
-    private final Set<ReplicaVersion> failedVersions = new HashSet<>();
     private final Map<String, DigestStatistics> statisticsByDigest = new HashMap<>();
     private final DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
     private final DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
+    private RolloutRecord record = RolloutRecord.getDefaultInstance();
+    private List<ReplicaVersion> servingVersions = List.of();
+
+    private @Nullable ModelRouting routing;
+
+    /** Returns what the gateways were last told; null until the record is known. */
+    @Nullable
+    ModelRouting findRouting() {
+        return routing;
+    }
+
+    void setRouting(ModelRouting next) {
+        routing = next;
+    }
+
+    RolloutRecord getRecord() {
+        return record;
+    }
+
+    void setRecord(RolloutRecord next) {
+        record = next;
+        servingVersions = RolloutRecords.listServing(next);
+    }
+
+    List<ReplicaVersion> getServingVersions() {
+        return servingVersions;
+    }
 
     void retainVersions(Predicate<ReplicaVersion> approved) {
-        Stream.of(signatures.keySet(), provenVersions, failedVersions)
-                .forEach(versions -> versions.removeIf(approved.negate()));
+        signatures.keySet().removeIf(approved.negate());
     }
 
     void recordSignature(ReplicaVersion version, ModelSignature signature) {
         signatures.merge(version, signature, (known, next) -> next.getOutputsCount() == 0 ? known : next);
     }
 
-    ModelSignature getSignature(ReplicaVersion version) {
-        return signatures.getOrDefault(version, ModelSignature.getDefaultInstance());
-    }
-
-    void recordProven(ReplicaVersion version) {
-        provenVersions.addLast(version);
-    }
-
-    boolean wasProven(ReplicaVersion version) {
-        return provenVersions.contains(version);
-    }
-
+    /** Returns null if neither a replica nor the record has shown it. */
     @Nullable
-    ReplicaVersion findLastProven() {
-        return provenVersions.isEmpty() ? null : provenVersions.getLast();
-    }
-
-    void recordFailed(ReplicaVersion version) {
-        failedVersions.add(version);
-    }
-
-    boolean hasFailed(ReplicaVersion version) {
-        return failedVersions.contains(version);
+    ModelSignature findSignature(ReplicaVersion version) {
+        ProvenVersion proven = RolloutRecords.findLastProven(record, version::equals);
+        return signatures.getOrDefault(version, proven != null && proven.hasSignature() ? proven.getSignature() : null);
     }
 
     /** {@code underEvaluation} keeps the outcomes out of the baseline against which a new version is judged. */
@@ -65,7 +69,7 @@ final class VersionHistory {
         statisticsByDigest.put(
                 outcomes.getDigest(), getStatistics(outcomes.getDigest()).addOutcomes(outcomes));
         if (!underEvaluation) {
-            int errorCount = outcomes.getModelFailureCount() + outcomes.getTimeoutCount() + outcomes.getInvalidCount();
+            int errorCount = Evaluation.countErrors(outcomes);
             baselineErrors.addCount(errorCount, nowNanos);
             baselineRequests.addCount(errorCount + outcomes.getResultCount(), nowNanos);
         }

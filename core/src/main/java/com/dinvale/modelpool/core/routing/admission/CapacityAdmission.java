@@ -11,10 +11,11 @@ import com.dinvale.modelpool.core.routing.selection.ReplicaCriteria;
 import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
 import com.dinvale.modelpool.core.routing.selection.Target;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether one model's capacity can finish a request in time.
+ * Decides whether the replicas behind one queue of a model can finish a request in time.
  *
  * <p>A burst may queue for most of its deadline. Once every replica has been backed up for a whole interval, the
  * overload is sustained, and a request is admitted only into a shallow queue, until an interval passes with no refusal.
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CapacityAdmission {
     private final ModelContext model;
+    private final String queueDigest;
+    private final IntSupplier waitingCount;
     private final ReplicaSelector replicas;
     private final LoadTracker loads;
     private final Occupancy occupancy;
@@ -37,9 +40,18 @@ public final class CapacityAdmission {
     private long measuredNanos;
     private long congestedNanos;
 
+    /** {@code queueDigest} is empty for the queue of the serving versions. */
     public CapacityAdmission(
-            ModelContext model, ReplicaSelector replicas, LoadTracker loads, Occupancy occupancy, Refusals refusals) {
+            ModelContext model,
+            String queueDigest,
+            IntSupplier waitingCount,
+            ReplicaSelector replicas,
+            LoadTracker loads,
+            Occupancy occupancy,
+            Refusals refusals) {
         this.model = model;
+        this.queueDigest = queueDigest;
+        this.waitingCount = waitingCount;
         this.replicas = replicas;
         this.loads = loads;
         this.occupancy = occupancy;
@@ -75,8 +87,8 @@ public final class CapacityAdmission {
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow)) {
             lastRefusalNanos = nowNanos;
-            return refuse("has " + replicas.getRoutableCount() + " ready replicas, all busy; the expected wait is "
-                    + formatMillis(waitNanos));
+            return refuse("has " + replicas.countReplicas(queueDigest)
+                    + " ready replicas, all busy; the expected wait is " + formatMillis(waitNanos));
         }
         return null;
     }
@@ -110,10 +122,10 @@ public final class CapacityAdmission {
     /** Returns how long a call that joins the waiting ones will wait, by Little's law, with the loads that fit the deadline. */
     private long estimateGatewayWaitNanos(long nowNanos) {
         int gatewayCount = model.gateway.getGatewayCount();
-        int inFlightCount = model.getInFlightCount();
+        int inFlightCount = replicas.countInFlight(queueDigest);
         boolean expectsCapacity = expectsCapacity(nowNanos);
-        int slotCount = Math.max(1, replicas.getRoutableSlotCount() + (expectsCapacity ? loads.getLoadingCount() : 0));
-        long callCount = model.getWaitingCount() + 1L;
+        int slotCount = Math.max(1, replicas.countSlots(queueDigest) + (expectsCapacity ? loads.getLoadingCount() : 0));
+        long callCount = waitingCount.getAsInt() + 1L;
         long responseNanos = Math.max(model.responseTime.getMeanNanos(), model.getExecutionNanos());
         long waitNanos = callCount * responseNanos / Math.max(1, Math.max(inFlightCount, slotCount / gatewayCount));
         long drainNanos = (callCount + Math.max(0, inFlightCount - slotCount)) * model.getExecutionNanos() / slotCount;
@@ -130,7 +142,7 @@ public final class CapacityAdmission {
     private boolean expectsCapacity(long nowNanos) {
         return !model.isCritical()
                 && loads.isAddingCapacity(
-                        replicas.getRoutableCount() / THRESHOLDS.scaleOutDivisor(),
+                        replicas.countReplicas(queueDigest) / THRESHOLDS.scaleOutDivisor(),
                         model.getPolicy().getDeadlineNanos(),
                         nowNanos);
     }
@@ -150,7 +162,7 @@ public final class CapacityAdmission {
         } else if (!backedUp) {
             startInterval(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
-            if (model.getWaitingCount() < initialWaitingCount) {
+            if (waitingCount.getAsInt() < initialWaitingCount) {
                 startInterval(nowNanos);
             } else {
                 overloaded = true;
@@ -162,7 +174,7 @@ public final class CapacityAdmission {
     private void startInterval(long nowNanos) {
         backedUp = true;
         backedUpSinceNanos = nowNanos;
-        initialWaitingCount = model.getWaitingCount();
+        initialWaitingCount = waitingCount.getAsInt();
     }
 
     private @Nullable Failure checkLoad(String digest, long remainingNanos, long nowNanos) {
@@ -171,8 +183,9 @@ public final class CapacityAdmission {
         if (activeDigest.isEmpty()) {
             return refuse("has no approved digest");
         }
-        if (!digest.isEmpty() && !digest.equals(activeDigest)) {
-            return refuse("has no replica of " + digest + "; only the active digest " + activeDigest + " is loaded");
+        String obstacle = digest.isEmpty() ? null : model.getRoles().findLoadObstacle(digest);
+        if (obstacle != null) {
+            return refuse("has no replica of " + digest + "; " + obstacle);
         }
         if (policy.hasMaxReplicas() && policy.getMaxReplicas() == 0) {
             return refuse("has max_replicas 0");

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing.selection;
 
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 
@@ -14,6 +15,7 @@ public final class Replica {
 
     public final ModelContext model;
     public final String workerId;
+    public final ReplicaVersion version;
     public final String digest;
     public final Slots slots;
     public final ReplicaHealth health;
@@ -24,10 +26,11 @@ public final class Replica {
     private int inFlightCount;
     private long backoffEndNanos;
 
-    public Replica(ModelContext model, String workerId, String digest, Slots slots, ReplicaHealth health) {
+    public Replica(ModelContext model, String workerId, ReplicaVersion version, Slots slots, ReplicaHealth health) {
         this.model = model;
         this.workerId = workerId;
-        this.digest = digest;
+        this.version = version;
+        digest = version.getDigest();
         this.slots = slots;
         this.health = health;
         attemptCounts = new int[Math.max(1, slots.exclusiveCount + slots.sharedCount)];

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.routing.selection;
 
+import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,18 +10,19 @@ public final class ReplicaCriteria {
     /** The requested digest; empty for any. */
     public final String digest;
 
-    /** Whether the request is one of the canary's share. */
-    final boolean canary;
+    /** The role of the version to whose share the request belongs. */
+    final VersionRoles.Role share;
 
     private final List<String> usedWorkerIds = new ArrayList<>(0);
     private boolean exclusiveOnly;
     private @Nullable Replica failedReplica;
+    private boolean triedUnproven;
     private int refusalCount;
     private int executionCount = 1;
 
-    ReplicaCriteria(String digest, boolean canary) {
+    ReplicaCriteria(String digest, VersionRoles.Role share) {
         this.digest = digest;
-        this.canary = canary;
+        this.share = share;
     }
 
     /** Keeps every attempt of the request off the shared slots. */
@@ -52,6 +54,14 @@ public final class ReplicaCriteria {
 
     public void recordFailure(Replica replica) {
         failedReplica = replica;
+    }
+
+    void recordAttempt(boolean unproven) {
+        triedUnproven |= unproven;
+    }
+
+    boolean hasTriedUnproven() {
+        return triedUnproven;
     }
 
     int getRefusalCount() {

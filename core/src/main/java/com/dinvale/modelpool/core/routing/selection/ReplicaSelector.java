@@ -2,37 +2,83 @@ package com.dinvale.modelpool.core.routing.selection;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
+import com.dinvale.modelpool.core.routing.state.VersionRoles;
+import com.dinvale.modelpool.core.routing.state.VersionRoles.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One model's ready replicas: which of them are routable, and which one gets the next attempt. */
 public final class ReplicaSelector {
+    /** The replicas of one version that are ready and not ejected. All serving versions have one strategy. */
+    private static final class Group {
+        final ReplicaVersion version;
+        final Role role;
+        /** Whether a rollout or a held canary is judged by the outcomes of its attempts. */
+        final boolean unproven;
+
+        final DispatchStrategy strategy;
+        final IndexedSet<Replica> replicas = new IndexedSet<>();
+        int slotCount;
+        int inFlightCount;
+        boolean offered;
+
+        Group(ReplicaVersion version, Role role, boolean unproven, DispatchStrategy strategy) {
+            this.version = version;
+            this.role = role;
+            this.unproven = unproven;
+            this.strategy = strategy;
+        }
+    }
+
     private final ModelContext model;
-
-    /** Replicas that are ready and not ejected. */
-    private final Map<String, IndexedSet<Replica>> routableByDigest = new LinkedHashMap<>();
-
+    private final Map<ReplicaVersion, Group> groups = new LinkedHashMap<>();
     private final SequencedSet<Replica> ejectedReplicas = new LinkedHashSet<>();
     private DispatchStrategy strategy;
-    private DispatchStrategy canaryStrategy;
-    private int routableCount;
-    private int routableSlotCount;
+    private int servingCount;
 
     public ReplicaSelector(ModelContext model) {
         this.model = model;
         strategy = createStrategy();
-        canaryStrategy = createStrategy();
     }
 
-    /** Must follow a change of the gateways, the model's priority or its canary. */
+    /** Must follow a change of the gateways or the model's priority. */
     public void resetStrategies() {
         strategy = createStrategy();
-        canaryStrategy = createStrategy();
-        routableByDigest.forEach((digest, replicas) -> replicas.forEach(getStrategy(digest)::addReplica));
+        regroupReplicas(_ -> true);
+    }
+
+    /** Must follow a change of the model's policy or routing. */
+    public void updateRoles() {
+        VersionRoles roles = model.getRoles();
+        regroupReplicas(group ->
+                group.role != roles.getRole(group.version) || group.unproven != isUnproven(group.version, group.role));
+    }
+
+    private void regroupReplicas(Predicate<Group> changed) {
+        List<Replica> moved = new ArrayList<>();
+        groups.values().stream().filter(changed).forEach(group -> group.replicas.forEach(moved::add));
+        moved.forEach(this::removeRoutable);
+        ejectedReplicas.stream()
+                .filter(replica -> model.getRoles().getRole(replica.version) != Role.SERVING)
+                .forEach(moved::add);
+        moved.forEach(ejectedReplicas::remove);
+        moved.forEach(this::addReplica);
+        limitEjections();
+    }
+
+    private boolean isUnproven(ReplicaVersion version, Role role) {
+        return role != Role.SERVING || model.getRoles().isCandidate(version);
     }
 
     private DispatchStrategy createStrategy() {
@@ -42,52 +88,119 @@ public final class ReplicaSelector {
         return model.gateway.getSurplusGatewayShare() > 0 ? new SubsetStrategy(model) : new BacklogStrategy(model);
     }
 
-    private DispatchStrategy getStrategy(String digest) {
-        return digest.equals(model.getPolicy().getCanaryDigest()) ? canaryStrategy : strategy;
-    }
-
+    /** Returns the routable replicas of all versions. */
     public int getRoutableCount() {
-        return routableCount;
-    }
-
-    public int getRoutableSlotCount() {
-        return routableSlotCount;
+        return groups.values().stream().mapToInt(group -> group.replicas.size()).sum();
     }
 
     public int getEjectedCount() {
         return ejectedReplicas.size();
     }
 
-    /** Whether a replica of {@code digest} is routable; an empty {@code digest} stands for any. */
+    /** Whether a request for {@code digest}, or without a version if it is empty, has a replica besides any canary's. */
     public boolean hasReplica(String digest) {
-        return digest.isEmpty() ? routableCount > 0 : routableByDigest.containsKey(digest);
+        return countReplicas(digest) > 0;
+    }
+
+    /** Counts the replicas that {@link #hasReplica} looks for. */
+    public int countReplicas(String digest) {
+        return digest.isEmpty() ? servingCount : sumGroups(digest, group -> group.replicas.size());
+    }
+
+    /** Counts the slots of those replicas. */
+    public int countSlots(String digest) {
+        return sumGroups(digest, group -> group.slotCount);
+    }
+
+    /** Counts the attempts that those replicas have not answered. */
+    public int countInFlight(String digest) {
+        return sumGroups(digest, group -> group.inFlightCount);
+    }
+
+    private int sumGroups(String digest, ToIntFunction<Group> value) {
+        int sum = 0;
+        for (Group group : groups.values()) {
+            sum += isEligible(group, digest) ? value.applyAsInt(group) : 0;
+        }
+        return sum;
+    }
+
+    /** A digest that serves stands for its serving versions, and not for one with another runtime or memory. */
+    private boolean isEligible(Group group, String digest) {
+        return matchesDigest(group, digest) && (group.role == Role.SERVING || !isServingDigest(digest));
+    }
+
+    private static boolean matchesDigest(Group group, String digest) {
+        return digest.isEmpty() || digest.equals(group.version.getDigest());
+    }
+
+    private boolean isServingDigest(String digest) {
+        return digest.isEmpty()
+                || model.getRoles().listServing().stream()
+                        .anyMatch(version -> version.getDigest().equals(digest));
+    }
+
+    /** Returns the digest that describes the requests without a version: preferably a proven one, and one with a replica. */
+    public String selectDescribedDigest() {
+        List<String> digests = model.getRoles().listServing().stream()
+                .map(ReplicaVersion::getDigest)
+                .toList();
+        return groups.values().stream()
+                .filter(group -> group.role == Role.SERVING)
+                .map(group -> group.version.getDigest())
+                .min(Comparator.comparing(digest -> !digest.equals(digests.getFirst())))
+                .orElse(digests.getFirst());
+    }
+
+    public boolean isServing(Replica replica) {
+        Group group = groups.get(replica.version);
+        return (group != null ? group.role : model.getRoles().getRole(replica.version)) == Role.SERVING;
+    }
+
+    /** Whether a rollout or a held canary may be judged by an attempt on the routable {@code replica}. */
+    public boolean isUnproven(Replica replica) {
+        Group group = groups.get(replica.version);
+        return group != null && group.unproven;
+    }
+
+    /** Whether a request that has gone to the unproven version of {@code replica} can be repeated on a proven one. */
+    public boolean hasAlternative(Replica replica, ReplicaCriteria criteria) {
+        return isServing(replica)
+                ? groups.values().stream().anyMatch(group -> !group.unproven && matchesDigest(group, criteria.digest))
+                : isServingDigest(criteria.digest);
     }
 
     public void addReplica(Replica replica) {
-        routableByDigest
-                .computeIfAbsent(replica.digest, _ -> new IndexedSet<>())
-                .add(replica);
-        routableCount++;
-        routableSlotCount += replica.getSlotCount();
-        getStrategy(replica.digest).addReplica(replica);
+        Group group = groups.computeIfAbsent(replica.version, version -> {
+            Role role = model.getRoles().getRole(version);
+            return new Group(
+                    version, role, isUnproven(version, role), role == Role.SERVING ? strategy : createStrategy());
+        });
+        group.replicas.add(replica);
+        updateCounts(group, replica, 1);
+        group.strategy.addReplica(replica);
     }
 
     public void removeReplica(Replica replica) {
         if (!ejectedReplicas.remove(replica)) {
             removeRoutable(replica);
         }
-        while (ejectedReplicas.size() > routableCount) {
+        limitEjections();
+    }
+
+    private void limitEjections() {
+        while (ejectedReplicas.size() > servingCount) {
             addReplica(ejectedReplicas.removeFirst());
         }
     }
 
-    /** Reinserts {@code replica} at its new rank. Returns whether it is ejected: it is suspect, and half of the replicas remain. */
+    /** Reinserts {@code replica} at its new rank. Returns whether it is ejected: it is suspect, and half of the serving replicas remain. */
     public boolean onHealthChanged(Replica replica) {
         boolean wasEjected = ejectedReplicas.remove(replica);
         if (!wasEjected) {
             removeRoutable(replica);
         }
-        if (replica.health.isSuspect() && ejectedReplicas.size() < routableCount) {
+        if (replica.health.isSuspect() && ejectedReplicas.size() < servingCount && isServing(replica)) {
             return ejectedReplicas.add(replica) && !wasEjected;
         }
         addReplica(replica);
@@ -95,74 +208,133 @@ public final class ReplicaSelector {
     }
 
     private void removeRoutable(Replica replica) {
-        routableByDigest.computeIfPresent(replica.digest, (_, replicas) -> {
-            replicas.remove(replica);
-            return replicas.size() == 0 ? null : replicas;
-        });
-        routableCount--;
-        routableSlotCount -= replica.getSlotCount();
-        getStrategy(replica.digest).removeReplica(replica);
+        Group group = Objects.requireNonNull(groups.get(replica.version));
+        group.replicas.remove(replica);
+        updateCounts(group, replica, -1);
+        group.strategy.removeReplica(replica);
+        if (group.replicas.size() == 0) {
+            groups.remove(replica.version);
+        }
     }
 
-    /** Creates the criteria of a request for {@code digest}, or for any if it is empty. */
+    private void updateCounts(Group group, Replica replica, int sign) {
+        servingCount += group.role == Role.SERVING ? sign : 0;
+        group.slotCount += sign * replica.getSlotCount();
+        group.inFlightCount += sign * replica.getInFlightCount();
+    }
+
+    /** Creates the criteria of a request for {@code digest}, or for the serving versions if it is empty. */
     public ReplicaCriteria createCriteria(String digest) {
-        double percent = model.getPolicy().getCanaryPercent();
-        return new ReplicaCriteria(digest, percent > 0 && model.gateway.random.nextDouble(100) < percent);
+        double heldShare = model.getPolicy().getCanaryPercent() / 100;
+        double trialShare = 0;
+        for (Group group : groups.values()) {
+            if (group.role == Role.TRIAL && matchesDigest(group, digest)) {
+                // A model with few requests may have no second one during the trial.
+                trialShare = !group.offered
+                        ? 1
+                        : Math.clamp(
+                                (double) group.replicas.size() / (group.replicas.size() + servingCount),
+                                1.0 / THRESHOLDS.activeDigestInterval(),
+                                THRESHOLDS.maxTrialShare());
+                group.offered = true;
+            }
+        }
+        return new ReplicaCriteria(
+                digest, drawShare(heldShare) ? Role.HELD : drawShare(trialShare) ? Role.TRIAL : Role.SERVING);
+    }
+
+    private boolean drawShare(double share) {
+        return share > 0 && model.gateway.random.nextDouble() < share;
     }
 
     /** Returns the best target that {@code criteria} accepts, or null if there is none now. Reserves nothing. */
     public @Nullable Target selectTarget(ReplicaCriteria criteria, long nowNanos) {
-        if (routableCount == 1) {
+        int eligibleCount = countReplicas(criteria.digest);
+        if (eligibleCount == 1) {
             criteria.clearFailure();
         }
-        if (!criteria.digest.isEmpty()) {
-            return routableByDigest.size() == 1
-                    ? getStrategy(criteria.digest).selectTarget(criteria, nowNanos)
-                    : sampleDigest(criteria.digest, criteria, nowNanos);
-        }
-        boolean onlyCanary = routableByDigest.size() == 1
-                && routableByDigest.containsKey(model.getPolicy().getCanaryDigest());
-        if (routableByDigest.size() > 1 && criteria.getExecutionCount() == 1) {
-            // A request that would wait for longer than one other goes to the other digests instead.
-            Target target = criteria.canary
-                    ? canaryStrategy.selectTarget(criteria, nowNanos)
-                    : offerToActiveDigest(criteria, nowNanos);
-            if (target != null
-                    && target.queuePosition() <= (criteria.canary ? 1 : 0)
-                    && !target.replica().health.isSuspect()) {
-                return target;
+        if (groups.size() > 1 || criteria.share != Role.SERVING) {
+            Target preferred = selectPreferred(criteria, nowNanos);
+            if (preferred != null && !preferred.replica().health.isSuspect()) {
+                return preferred;
             }
         }
-        return (onlyCanary ? canaryStrategy : strategy).selectTarget(criteria, nowNanos);
+        if (criteria.digest.isEmpty()
+                || (eligibleCount == servingCount
+                        && sumGroups(criteria.digest, group -> group.role == Role.SERVING ? 0 : 1) == 0)) {
+            return strategy.selectTarget(criteria, nowNanos);
+        }
+        return sampleGroups(group -> isEligible(group, criteria.digest), criteria, nowNanos);
+    }
+
+    /** A first execution may belong to a new version's share, and its repetition belongs on a proven version. */
+    private @Nullable Target selectPreferred(ReplicaCriteria criteria, long nowNanos) {
+        if (criteria.getExecutionCount() > 1) {
+            return criteria.hasTriedUnproven()
+                            && groups.values().stream().anyMatch(group -> group.unproven && group.role == Role.SERVING)
+                    ? sampleGroups(group -> !group.unproven, criteria, nowNanos)
+                    : null;
+        }
+        if (criteria.share == Role.SERVING) {
+            return limitQueuePosition(offerToActiveDigest(criteria, nowNanos), 0);
+        }
+        for (Group group : groups.values()) {
+            if (group.role == criteria.share && matchesDigest(group, criteria.digest)) {
+                // A request that would wait for longer than one other goes to the serving versions instead.
+                return limitQueuePosition(group.strategy.selectTarget(criteria, nowNanos), 1);
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Target limitQueuePosition(@Nullable Target target, int maxPosition) {
+        return target != null && target.queuePosition() <= maxPosition ? target : null;
     }
 
     private @Nullable Target offerToActiveDigest(ReplicaCriteria criteria, long nowNanos) {
-        return criteria.getRefusalCount() == 0 && model.gateway.random.nextInt(THRESHOLDS.activeDigestInterval()) == 0
-                ? sampleDigest(model.getPolicy().getActiveDigest(), criteria, nowNanos)
+        String digest = model.getPolicy().getActiveDigest();
+        return criteria.getRefusalCount() == 0
+                        && model.gateway.random.nextInt(THRESHOLDS.activeDigestInterval()) == 0
+                        && model.getRoles().findLoadObstacle(digest) == null
+                ? sampleGroups(group -> group.role == Role.SERVING && matchesDigest(group, digest), criteria, nowNanos)
                 : null;
     }
 
-    private @Nullable Target sampleDigest(String digest, ReplicaCriteria criteria, long nowNanos) {
-        IndexedSet<Replica> replicas = routableByDigest.get(digest);
-        return replicas == null
-                ? null
-                : getStrategy(digest).sampleReplicas(replicas, criteria, nowNanos, model.gateway.random);
+    private @Nullable Target sampleGroups(Predicate<Group> filter, ReplicaCriteria criteria, long nowNanos) {
+        Target best = null;
+        for (Group group : groups.values()) {
+            if (filter.test(group)) {
+                best = Target.selectBetter(
+                        best, group.strategy.sampleReplicas(group.replicas, criteria, nowNanos, model.gateway.random));
+            }
+        }
+        return best;
     }
 
     /** Whether {@code target} queues no more than keeps the replica's slots busy between dispatches. */
     public boolean isShallow(@Nullable Target target) {
-        return target != null && target.isShallow(routableCount);
+        return target != null && target.isShallow(servingCount);
     }
 
     public void onAttemptSent(Target target, ReplicaCriteria criteria, long nowNanos) {
         criteria.getUsedWorkerIds().add(target.replica().workerId);
-        target.replica().addAttemptCount(target.slotIndex(), 1);
-        getStrategy(target.replica().digest).onAttemptSent(target, nowNanos);
+        criteria.recordAttempt(isUnproven(target.replica()));
+        updateAttemptCount(target, 1).onAttemptSent(target, nowNanos);
     }
 
     public void onAttemptEnded(Target target, ReplicaCriteria criteria, SlotReport report, long nowNanos) {
         criteria.getUsedWorkerIds().remove(target.replica().workerId);
-        target.replica().addAttemptCount(target.slotIndex(), -1);
-        getStrategy(target.replica().digest).onAttemptEnded(target, report, nowNanos);
+        updateAttemptCount(target, -1).onAttemptEnded(target, report, nowNanos);
+    }
+
+    /** Returns the strategy of the target's replica, which may have been removed. */
+    private DispatchStrategy updateAttemptCount(Target target, int change) {
+        Replica replica = target.replica();
+        replica.addAttemptCount(target.slotIndex(), change);
+        Group group = groups.get(replica.version);
+        if (group != null && group.replicas.contains(replica)) {
+            group.inFlightCount += change;
+        }
+        return group == null ? strategy : group.strategy;
     }
 }

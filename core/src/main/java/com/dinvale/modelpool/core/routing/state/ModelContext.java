@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing.state;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
 import java.util.function.IntSupplier;
 
@@ -22,12 +23,14 @@ public final class ModelContext {
 
     private final IntSupplier waitingCount;
     private ModelPolicy policy;
+    private VersionRoles roles;
     private int inFlightCount;
     private long starvedUntilNanos;
 
     public ModelContext(RoutingContext gateway, ModelPolicy policy, IntSupplier waitingCount) {
         this.gateway = gateway;
         this.policy = policy;
+        roles = new VersionRoles(policy, null);
         this.waitingCount = waitingCount;
         name = policy.getName();
         starvedUntilNanos = gateway.scheduler.getNanos();
@@ -39,6 +42,21 @@ public final class ModelContext {
 
     public void setPolicy(ModelPolicy next) {
         policy = next;
+        roles = new VersionRoles(next, roles.routing());
+    }
+
+    public VersionRoles getRoles() {
+        return roles;
+    }
+
+    /** Returns false, and has no effect, unless {@code next} is newer than the routing so far. */
+    public boolean applyRouting(ModelRouting next) {
+        ModelRouting known = roles.routing();
+        boolean newer = known == null
+                || next.getTerm() > known.getTerm()
+                || (next.getTerm() == known.getTerm() && next.getSequence() > known.getSequence());
+        roles = newer ? new VersionRoles(policy, next) : roles;
+        return newer;
     }
 
     public boolean isCritical() {

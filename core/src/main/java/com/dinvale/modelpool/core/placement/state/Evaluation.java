@@ -1,0 +1,141 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.DEMAND;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LOADS;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.ROLLOUT;
+
+import com.dinvale.modelpool.api.proto.DigestOutcomes;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Judges one version by its replicas and by the outcomes of its attempts. */
+final class Evaluation {
+    /** {@code reason} says why the version has failed, or what the decision waits for. */
+    record Verdict(Kind kind, String reason) {
+        enum Kind {
+            PASSED,
+            PENDING,
+            FAILED
+        }
+    }
+
+    private final String name;
+    private int readyCount;
+    private int replicaFailureCount;
+    private String lastFailureMessage = "";
+    private long attemptCount;
+    private long resultCount;
+    private long errorCount;
+    private long clientErrorCount;
+    /** When a verdict was first due. The attempts that began earlier must end before it is given. */
+    private @Nullable Long dueNanos;
+    /** When a gateway last reported such an attempt as running. */
+    private @Nullable Long runningNanos;
+
+    Evaluation(ReplicaVersion version) {
+        name = formatVersion(version);
+    }
+
+    static String formatVersion(ReplicaVersion version) {
+        return version.getDigest() + " (" + version.getRuntime() + ", " + version.getMemoryBytes() + " bytes)";
+    }
+
+    /** Returns the outcomes that count against their version. */
+    static int countErrors(DigestOutcomes outcomes) {
+        return outcomes.getModelFailureCount()
+                + outcomes.getTimeoutCount()
+                + outcomes.getInvalidCount()
+                - outcomes.getClientErrorCount();
+    }
+
+    void recordReady() {
+        readyCount++;
+    }
+
+    /** A failed fetch or a rejection says nothing about the version; such loads only back off. */
+    void recordFailure(ReplicaFailure failure) {
+        if (failure.getKind() != ReplicaFailure.Kind.FETCH_FAILED
+                && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
+            replicaFailureCount++;
+            lastFailureMessage = failure.getMessage();
+        }
+    }
+
+    void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
+        attemptCount += outcomes.getAttemptCount();
+        resultCount += outcomes.getResultCount();
+        errorCount += countErrors(outcomes);
+        clientErrorCount += outcomes.getClientErrorCount();
+        if (outcomes.getOldestAttemptNanos() > (dueNanos == null ? 0 : nowNanos - dueNanos)) {
+            runningNanos = nowNanos;
+        }
+    }
+
+    long countRequests() {
+        return resultCount + errorCount + clientErrorCount;
+    }
+
+    /** Returns whether attempts have failed, and none has given a result. */
+    boolean hasOnlyErrors() {
+        return resultCount == 0 && errorCount > 0;
+    }
+
+    /** Returns why the version must halt at once, or null. {@code baseline} is the error ratio of the proven version. */
+    @Nullable
+    String findFailure(double baseline) {
+        if (replicaFailureCount >= LOADS.failureCount() && 2 * replicaFailureCount > readyCount) {
+            return replicaFailureCount + " replicas of " + name + " failed; the last with: " + lastFailureMessage;
+        }
+        return computeErrorEvidence(baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
+    }
+
+    /** Makes the next verdict wait for the attempts that run then. */
+    void restartVerdict() {
+        dueNanos = null;
+    }
+
+    /**
+     * Judges a version that has served for long enough.
+     *
+     * @param expired no further requests are waited for to settle a doubtful error ratio
+     * @param resultRequired an earlier leader has seen only errors
+     */
+    Verdict decideVerdict(double baseline, boolean expired, boolean resultRequired, long nowNanos) {
+        dueNanos = Objects.requireNonNullElse(dueNanos, nowNanos);
+        if (runningNanos != null && nowNanos - runningNanos < DEMAND.windowExpiryNanos()) {
+            return new Verdict(Verdict.Kind.PENDING, "requests are still running on " + name);
+        }
+        long unansweredCount = Math.max(errorCount, attemptCount - clientErrorCount);
+        if (resultCount == 0 && (resultRequired || unansweredCount > 0)) {
+            restartVerdict();
+            return expired && (errorCount > 0 || unansweredCount >= LOADS.failureCount())
+                    ? new Verdict(
+                            Verdict.Kind.FAILED,
+                            "none of " + unansweredCount + " requests got a timely result from " + name)
+                    : new Verdict(Verdict.Kind.PENDING, name + " has had requests, and has yet to give a result");
+        }
+        // A single error may be chance.
+        if (computeErrorEvidence(baseline) == 0 || (expired && errorCount == 1)) {
+            return new Verdict(Verdict.Kind.PASSED, "");
+        }
+        return new Verdict(expired ? Verdict.Kind.FAILED : Verdict.Kind.PENDING, describeErrors());
+    }
+
+    private String describeErrors() {
+        return errorCount + " of " + (resultCount + errorCount) + " requests failed, timed out or were rejected on "
+                + name;
+    }
+
+    /** Returns the log-likelihood ratio of the measured error ratio against the tolerated one, or 0 if it is no higher. */
+    private double computeErrorEvidence(double baseline) {
+        double tolerated = baseline + ROLLOUT.errorMargin() * (1 - baseline);
+        double requestCount = (double) (resultCount + errorCount);
+        if (errorCount <= tolerated * requestCount) {
+            return 0;
+        }
+        return errorCount * StrictMath.log(errorCount / requestCount / tolerated)
+                + (resultCount == 0 ? 0 : resultCount * StrictMath.log(resultCount / requestCount / (1 - tolerated)));
+    }
+}

@@ -1,0 +1,222 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.dinvale.modelpool.core.rollout.InitialRecord;
+import com.dinvale.modelpool.core.rollout.RolloutLedger;
+import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Proposes each rollout's next record from the model's replicas, and derives the gateways' routing from the current one. */
+public final class RolloutTracker {
+    /** So many workers get a changed routing at once, for the gateways that do not reach the leader. */
+    private static final int RELAY_COUNT = 3;
+
+    private final ClusterState state;
+    private final EventLog events;
+    private final AssignmentQueue assignments;
+    private final long term;
+    private final Map<String, RolloutProposal> proposals = new LinkedHashMap<>();
+    private final Map<String, ModelRouting> changedRoutings = new LinkedHashMap<>();
+    private RolloutLedger ledger = RolloutLedger.EMPTY;
+    private boolean gatewayConnected;
+    private long lastSequence;
+
+    public RolloutTracker(ClusterState state, StateWriter writer, EventLog events, long term) {
+        this.state = state;
+        this.events = events;
+        this.term = term;
+        assignments = writer.getAssignments();
+    }
+
+    public void setGatewayConnected(boolean connected) {
+        gatewayConnected = connected;
+    }
+
+    /** Takes the committed records, which belong to the policy that the state has. */
+    public void applyLedger(RolloutLedger next) {
+        RolloutLedger previous = ledger;
+        ledger = next;
+        for (RolloutRecord record : next.listRecords()) {
+            ModelState model = state.findModel(record.getModel());
+            if (model != null && !record.equals(previous.findRecord(record.getModel()))) {
+                applyRecord(model, record);
+            }
+        }
+    }
+
+    private void applyRecord(ModelState model, RolloutRecord record) {
+        model.getHistory().setRecord(record);
+        Stream.concat(Stream.of(model), Stream.ofNullable(state.findHeldCanary(model.getName())))
+                .forEach(changed -> {
+                    changed.markChanged(state.getNanos());
+                    logPhase(changed);
+                });
+        publishRouting(model);
+    }
+
+    /** Returns the proposals since the previous call. One that is not committed is made again. */
+    public List<RolloutProposal> takeProposals() {
+        List<RolloutProposal> taken = List.copyOf(proposals.values());
+        proposals.clear();
+        return taken;
+    }
+
+    /** Returns the routings that have changed since the previous call. */
+    public List<ModelRouting> takeChangedRoutings() {
+        List<ModelRouting> taken = List.copyOf(changedRoutings.values());
+        changedRoutings.clear();
+        return taken;
+    }
+
+    public List<ModelRouting> listRoutings() {
+        return state.getModels().stream()
+                .filter(model -> !model.isHeldCanary())
+                .flatMap(model -> Stream.ofNullable(model.getHistory().findRouting()))
+                .toList();
+    }
+
+    public void updateRollout(ModelState model) {
+        Rollout rollout = model.getRollout();
+        if (rollout.getPhase() == Rollout.Phase.COMPLETE) {
+            return;
+        }
+        ModelState parent = Objects.requireNonNull(state.findModel(model.getName()));
+        ModelPolicy policy = parent.getPolicy();
+        Rollout.Observation replicas = observeReplicas(model, parent);
+        RolloutRecord committed = ledger.findRecord(model.getName());
+        if (committed == null) {
+            RolloutRecord initial = InitialRecord.createRecord(
+                    policy, replicas.readyCounts(), model.getCanaryCount(), ledger.wasUndone(policy));
+            // Only the workers can show that a rollout of an earlier release has completed.
+            if (model.isHeldCanary()
+                    || (initial.hasFallback()
+                            && state.getOccupancies().stream()
+                                    .noneMatch(
+                                            occupancy -> occupancy.getWorker().isAssignable()))) {
+                return;
+            }
+            applyRecord(model, initial);
+        }
+        RolloutRecord next = rollout.proposeRecord(replicas, policy, state.getNanos());
+        if (!next.equals(committed)) {
+            proposals.put(model.getName(), new RolloutProposal(policy, committed, next));
+        }
+        logPhase(model);
+    }
+
+    /** {@code parent} is the model itself, unless that is a held canary. */
+    private Rollout.Observation observeReplicas(ModelState model, ModelState parent) {
+        long nowNanos = state.getNanos();
+        Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>();
+        long soakNanos = -1;
+        boolean loading = model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED;
+        for (Replica replica : state.getReplicas(model)) {
+            readyCounts.merge(replica.getVersion(), replica.isReady() ? 1 : 0, Integer::sum);
+            if (replica.getVersion().equals(model.getRollout().getVersion())) {
+                soakNanos = Math.max(soakNanos, replica.isServing() ? nowNanos - replica.getReadyNanos() : -1);
+                loading |= replica.isPinned() && !replica.isReady();
+            }
+        }
+        List<Replica> serving = state.selectReplicas(parent, Replica::isInService);
+        boolean unloadable = serving.stream().noneMatch(Replica::isReady)
+                && (parent.isFailingToLoad(nowNanos)
+                        || (serving.isEmpty()
+                                && Stream.of(Purpose.RESERVE, Purpose.DEMAND)
+                                        .anyMatch(purpose ->
+                                                parent.getPendingCause(purpose) == PendingCause.NO_CAPACITY)));
+        boolean unreported = !gatewayConnected && state.getPolicy().getGatewayCount() > 0;
+        return new Rollout.Observation(
+                readyCounts,
+                soakNanos,
+                loading,
+                !model.getDemand().wasRequestedWithin(PlacementThresholds.ROLLOUT.maxSoakNanos(), nowNanos),
+                unloadable,
+                unreported);
+    }
+
+    private void logPhase(ModelState model) {
+        Rollout rollout = model.getRollout();
+        Rollout.Phase phase = rollout.getPhase();
+        Rollout.Phase before = rollout.takeLoggedPhase();
+        if (phase == before) {
+            return;
+        }
+        model.markChanged(state.getNanos());
+        boolean wasReplacing = before == Rollout.Phase.CANARY || before == Rollout.Phase.ROLLING;
+        if (phase == Rollout.Phase.HALTED || (wasReplacing && phase == Rollout.Phase.COMPLETE)) {
+            model.retrySearches();
+            model.getSlots().clearServiceTimes();
+        }
+        if (phase == Rollout.Phase.HALTED || (wasReplacing && phase != Rollout.Phase.LOADING)) {
+            events.addEvent(
+                    PlacementEvent.Kind.ROLLOUT,
+                    "",
+                    model.getName(),
+                    rollout.getVersion().getDigest(),
+                    "",
+                    EventLog.formatKeyword(phase),
+                    rollout.getHaltReason());
+        }
+    }
+
+    /** Follows the rules of a round, which find out whether the model's rollout is blocked. */
+    public void updateRouting(ModelState model) {
+        if (model.getRollout().isOnTrial() && model.getHistory().findRouting() != null) {
+            publishRouting(model);
+        }
+    }
+
+    private void publishRouting(ModelState model) {
+        ModelRouting previous = model.getHistory().findRouting();
+        ModelRouting.Builder next = createRouting(model);
+        if (previous != null && next.setSequence(previous.getSequence()).build().equals(previous)) {
+            return;
+        }
+        ModelRouting routing = next.setSequence(++lastSequence).build();
+        model.getHistory().setRouting(routing);
+        changedRoutings.put(model.getName(), routing);
+        if (model.findRelayedRouting() != null) {
+            state
+                    .selectReplicas(
+                            model,
+                            replica -> replica.isReady()
+                                    && replica.isInService()
+                                    && replica.getWorker().isAssignable())
+                    .stream()
+                    .sorted(Comparator.comparing(Replica::isOutdated))
+                    .limit(RELAY_COUNT)
+                    .forEach(assignments::addReplica);
+        }
+    }
+
+    private ModelRouting.Builder createRouting(ModelState model) {
+        RolloutRecord record = model.getHistory().getRecord();
+        ReplicaVersion active = record.getActive().getVersion();
+        Stage stage = record.getActive().getStage();
+        ModelRouting.Builder routing = ModelRouting.newBuilder()
+                .setModel(model.getName())
+                .setTerm(term)
+                .addAllServing(model.getHistory().getServingVersions());
+        if (record.hasFallback() && (stage == Stage.TRIAL || model.getRollout().isServing(active))) {
+            routing.setCandidate(active);
+        }
+        if (record.getCanary().getStage() == Stage.TRIAL) {
+            routing.setCanary(record.getCanary().getVersion());
+        }
+        if (stage == Stage.HALTED
+                || (model.getRollout().isOnTrial()
+                        && model.getPendingCause(Purpose.ROLLOUT) == PendingCause.NO_CAPACITY)) {
+            routing.setStoppedDigest(active.getDigest());
+        }
+        return routing;
+    }
+}

@@ -1,0 +1,101 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
+
+import com.dinvale.modelpool.api.CoalescingTimer;
+import com.dinvale.modelpool.core.routing.admission.CapacityAdmission;
+import com.dinvale.modelpool.core.routing.admission.LoadTracker;
+import com.dinvale.modelpool.core.routing.admission.Occupancy;
+import com.dinvale.modelpool.core.routing.admission.Refusals;
+import com.dinvale.modelpool.core.routing.selection.ReplicaSelector;
+import com.dinvale.modelpool.core.routing.selection.Target;
+import com.dinvale.modelpool.core.routing.state.ModelContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The admission and the waiting calls of a model's serving versions, or of one digest that requests name. */
+final class CallQueue<P> {
+    final LoadTracker loads;
+    final CapacityAdmission admission;
+    private final ModelContext model;
+    private final ReplicaSelector replicas;
+    private final String digest;
+    private final Set<Call<P>> waitingCalls = new LinkedHashSet<>();
+    private final CoalescingTimer pollTimer;
+    private boolean lacksCapacity;
+
+    /** {@code digest} is empty for the serving versions. */
+    CallQueue(
+            ModelContext model,
+            String digest,
+            ReplicaSelector replicas,
+            LoadTracker loads,
+            Occupancy occupancy,
+            Refusals refusals) {
+        this.model = model;
+        this.digest = digest;
+        this.replicas = replicas;
+        this.loads = loads;
+        admission = new CapacityAdmission(model, digest, waitingCalls::size, replicas, loads, occupancy, refusals);
+        pollTimer = new CoalescingTimer(model.gateway.scheduler, this::dispatchWaitingCalls);
+    }
+
+    int countCalls() {
+        return waitingCalls.size();
+    }
+
+    List<Call<P>> listCalls() {
+        return List.copyOf(waitingCalls);
+    }
+
+    /** Whether calls wait for a slot, so that a new one must go behind them. A hedge may wait for another worker alone. */
+    boolean isBackedUp() {
+        return lacksCapacity && !waitingCalls.isEmpty();
+    }
+
+    boolean containsCall(Call<P> call) {
+        return !waitingCalls.isEmpty() && waitingCalls.contains(call);
+    }
+
+    void addCall(Call<P> call) {
+        waitingCalls.add(call);
+    }
+
+    void removeCall(Call<P> call) {
+        if (!waitingCalls.isEmpty()) {
+            waitingCalls.remove(call);
+        }
+    }
+
+    /** Dispatches waiting calls, oldest first, but only into shallow queues: more replicas may be about to load. */
+    void dispatchWaitingCalls() {
+        if (waitingCalls.isEmpty() || !replicas.hasReplica(digest)) {
+            return;
+        }
+        long nowNanos = model.gateway.scheduler.getNanos();
+        int skippedCount = 0;
+        lacksCapacity = false;
+        for (var iterator = waitingCalls.iterator(); iterator.hasNext() && skippedCount < THRESHOLDS.minPoolCount(); ) {
+            Call<P> call = iterator.next();
+            Target target = replicas.selectTarget(call.criteria, nowNanos);
+            if (target == null) {
+                skippedCount++;
+                lacksCapacity |= call.criteria.acceptsEveryReplica();
+            } else if (target.waitNanos() + model.getExecutionNanos() > call.getRemainingNanos(nowNanos)
+                    && (target.queuePosition() > 0 || !admission.claimMeasurement(nowNanos))) {
+                // It would only take a slot from a call that can finish. Its deadline timer ends it.
+                iterator.remove();
+            } else if (replicas.isShallow(target)) {
+                iterator.remove();
+                call.sendAttempt(target, nowNanos);
+            } else {
+                lacksCapacity = true;
+                break;
+            }
+        }
+        if (!waitingCalls.isEmpty()) {
+            pollTimer.scheduleBy(nowNanos + THRESHOLDS.pollNanos());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package com.dinvale.modelpool.core.placement;
+
+import static com.dinvale.modelpool.core.placement.RolloutFixture.FIRST;
+import static com.dinvale.modelpool.core.placement.RolloutFixture.MODEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
+import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A version is judged by the outcome of every attempt, through production routers. */
+class RolloutOutcomeTest {
+    private final RolloutFixture fixture = new RolloutFixture(1);
+    private final SimulatedPool pool = fixture.pool;
+
+    @ParameterizedTest
+    @EnumSource(value = Behavior.class, mode = EnumSource.Mode.EXCLUDE, names = "GOOD")
+    void badDigestHaltsAndEveryRequestGetsATimelyResult(Behavior behavior) {
+        fixture.startModel(8, 3, 6, 50);
+        fixture.behaviorsByDigest.put("b", behavior);
+
+        fixture.startRollout("b");
+        pool.advanceSeconds(20);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+        assertThat(fixture.replies).extracting(Reply::digest).containsOnly(FIRST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SLOW, false, 3, 50",
+        "BLOCKING, false, 3, 50",
+        "SLOW, true, 0, 50",
+        "BLOCKING, false, 0, 50",
+        "BLOCKING, true, 3, 0.5",
+        "REJECTING, true, 0, 0.5"
+    })
+    void badDigestHaltsWithoutHedgesAReserveOrManyRequests(
+            Behavior behavior, boolean hedging, int reserve, double rate) {
+        pool.hedging = hedging;
+        fixture.startModel(5, 3, reserve, rate);
+        fixture.behaviorsByDigest.put("b", behavior);
+
+        fixture.startRollout("b");
+        pool.advanceSeconds(60);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    @Test
+    void resultsOfTheSameDigestProveNoOtherMemory() {
+        fixture.startModel(24, 3, 20, 200);
+        pool.behaviors = version -> version.getMemoryBytes() == 512 << 20 ? Behavior.GOOD : Behavior.FAILING;
+
+        fixture.editModel("apply", model -> model.setMemoryBytes(600 << 20));
+
+        assertThat(fixture.collectReplies(20)).allMatch(Reply::isSuccess);
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    private void sendOneRequestToCanary(Behavior behavior) {
+        fixture.startModel(4, 3, 2, 0);
+        fixture.behaviorsByDigest.put("b", behavior);
+        fixture.startRollout("b");
+        pool.advanceUntil(() -> pool.gateways.getFirst().router.isModelReady(MODEL, "b"));
+        pool.gateways.getFirst().sendRequest(MODEL, "b", fixture.replies::add);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REJECTING, complete", "BLOCKING, halted"})
+    void oneErrorOfAQuietModelEndsTheCanaryPhaseToo(Behavior behavior, String expectedPhase) {
+        sendOneRequestToCanary(behavior);
+
+        pool.advanceSeconds(20);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @Test
+    void newLeaderDoesNotProveAVersionThatHasOnlyFailed() {
+        sendOneRequestToCanary(Behavior.FAILING);
+        pool.advanceSeconds(1);
+
+        pool.replaceLeader(0.1);
+        pool.advanceSeconds(30);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("canary");
+        assertThat(fixture.getRollout().reason()).contains("has yet to give a result");
+    }
+
+    @Test
+    void leaderWithoutGatewaysProvesNothing() {
+        fixture.startModel(4, 3, 2, 20);
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+        fixture.startRollout("b");
+
+        pool.gateways.forEach(gateway -> {
+            gateway.leaderUnreachable = true;
+            pool.leader.onSessionClosed(gateway.id);
+        });
+        pool.advanceSeconds(30);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("canary");
+        assertThat(fixture.getRollout().reason()).contains("no gateway reports");
+    }
+
+    @Test
+    void serviceTimesOfAReplacedVersionAreForgotten() {
+        fixture.startModel(4, 3, 2, 20);
+        assertThat(pool.describeModel(MODEL).serviceTime()).isNotNull();
+        fixture.rate = 0;
+
+        fixture.startRollout("b");
+        fixture.waitForPhase("complete");
+
+        assertThat(pool.describeModel(MODEL).serviceTime()).isNull();
+    }
+}

@@ -1,0 +1,155 @@
+package com.dinvale.modelpool.core.placement;
+
+import static com.dinvale.modelpool.core.placement.RolloutFixture.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a rollout has shown survives leaders and restarts, and decides where an undo or a revocation leads. */
+class RolloutRecordTest {
+    private final RolloutFixture fixture = new RolloutFixture(1);
+    private final SimulatedPool pool = fixture.pool;
+
+    private void assertOnlyResultsOf(String digest, double seconds) {
+        assertThat(fixture.collectReplies(seconds))
+                .filteredOn(Reply::isSuccess)
+                .extracting(Reply::digest)
+                .containsOnly(digest);
+    }
+
+    private void finishRollout(String digest, String phase) {
+        fixture.startRollout(digest);
+        fixture.waitForPhase(phase);
+    }
+
+    /** Leaves the state as a release without records stores it. */
+    private void dropRecords() {
+        pool.state = ReplicatedState.parseState(
+                pool.state.message().toBuilder().clearRollouts().build());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "0, false", "2, true", "0, true"})
+    void incompatibleDigestStaysHaltedAfterARestart(int reserve, boolean withoutRecords) {
+        fixture.startModel(4, 3, reserve, 20);
+        pool.signaturesByDigest.put("b", RolloutFixture.createSignature("renamed", "y"));
+        finishRollout("b", "halted");
+        if (withoutRecords) {
+            dropRecords();
+        }
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf(FIRST, 30);
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"canary", "rolling", "complete"})
+    void rolloutWithoutARecordGoesOnAndLosesNoRequest(String phase) {
+        fixture.startModel(12, 3, 8, 100);
+        finishRollout("b", phase);
+        pool.advanceSeconds(2);
+        dropRecords();
+
+        pool.replaceLeader(0.5);
+        fixture.waitForPhase("complete");
+
+        assertOnlyResultsOf("b", 5);
+        assertThat(fixture.replies).allMatch(Reply::isSuccess);
+    }
+
+    @Test
+    void provenVersionServesAfterTwoHaltsAndARestart() {
+        fixture.startModel(4, 3, 2, 20);
+        pool.unloadableDigests.addAll(List.of("b", "c"));
+        finishRollout("b", "halted");
+        finishRollout("c", "halted");
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf(FIRST, 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoneDigestDoesNotReturnWhenLoadsFailAfterARestart(boolean withoutRecords) {
+        fixture.startModel(3, 3, 3, 20);
+        finishRollout("b", "complete");
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+        if (withoutRecords) {
+            dropRecords();
+        }
+        int lastFailingLoad = pool.loadCount + 3;
+        pool.loadable = _ -> pool.loadCount > lastFailingLoad;
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf(FIRST, 30);
+    }
+
+    @Test
+    void undoUnderANewLeaderMayRemoveAnOutput() {
+        fixture.startModel(4, 3, 2, 20);
+        pool.signaturesByDigest.put("b", RolloutFixture.createSignature("x", "y", "z"));
+        finishRollout("b", "complete");
+        pool.replaceLeader(0.1);
+        pool.advanceSeconds(5);
+
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+
+        assertOnlyResultsOf(FIRST, 5);
+    }
+
+    @Test
+    void repeatedUndoNeitherReturnsNorGoesFurtherBack() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollout("b", "complete");
+        finishRollout("c", "complete");
+
+        for (int count = 0; count < 3; count++) {
+            fixture.undoRollout();
+            assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo("b");
+            pool.advanceSeconds(10 * count);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoAndRevocationSkipADigestThatHalted(boolean revoke) {
+        fixture.startModel(4, 3, 2, 20);
+        pool.unloadableDigests.add("b");
+        finishRollout("b", "halted");
+        finishRollout("c", "complete");
+
+        if (revoke) {
+            fixture.revokeDigest("c");
+        } else {
+            fixture.undoRollout();
+        }
+
+        assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void undoRestoresTheMemoryOfTheProvenVersion() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollout("b", "complete");
+        pool.loadable = model -> model.getMemoryBytes() == 512 << 20;
+        fixture.editModel("apply", model -> model.setMemoryBytes(8 << 20));
+        fixture.waitForPhase("halted");
+
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+
+        assertOnlyResultsOf("b", 5);
+    }
+}
