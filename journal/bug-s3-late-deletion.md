@@ -7,12 +7,13 @@
 **Cause:** The SDK's retry hid the failed attempt, so `artifacts gc` removed the marker that refuses pushes. Only the
 collector's own clock bounded its attempts.
 
-**Fix:** `S3Deletion` keeps the marker if any attempt failed. Its request is presigned before the marker is written, so the
-server refuses it after 5 minutes, and the marker outlives that by the clock skew that S3 accepts. It has an empty body,
-because `HttpURLConnection` otherwise repeats a request unnoticed; a `Content-Length` header alone made the SDK's client
-fail. A conditional deletion does not help, since a second push has the same entity tag.
+**Fix:** `S3Deletion` keeps the marker if any attempt failed. Every attempt is signed with a time from before the marker, so
+the server refuses it 15 minutes later, and the marker outlives that by the clock skew that S3 accepts. A presigned URL
+worked too, but puts a usable signature in the logs of proxies. The request has an empty body, because `HttpURLConnection`
+otherwise repeats it unnoticed; a `Content-Length` header alone made the SDK's client fail. A conditional deletion does not
+help, since a second push has the same entity tag.
 
-**Cost:** After a failed attempt, that artifact cannot be pushed for 21 minutes.
+**Cost:** After a failed attempt, that artifact cannot be pushed for 31 minutes.
 
 **Test:** `S3FaultsTest.pushIsRefusedWhileAFailedDeletionMayStillArrive` and
-`deletionExpiresAtTheServerAndBlocksNoLaterPush`.
+`slowDeletionKeepsItsSigningTimeAndBlocksNoLaterPush`.

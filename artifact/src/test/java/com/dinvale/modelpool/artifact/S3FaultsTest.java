@@ -14,7 +14,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +47,7 @@ class S3FaultsTest {
     private final Queue<ErrorReply> errors = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean corruptNextContent = new AtomicBoolean();
     private final Queue<Integer> deletionStatuses = new ConcurrentLinkedQueue<>();
-    private final Queue<URI> contentDeletions = new ConcurrentLinkedQueue<>();
+    private final Queue<String> deletionDates = new ConcurrentLinkedQueue<>();
     private HttpServer server;
     private TransferFleet fleet;
     private ArtifactStore store;
@@ -129,17 +128,19 @@ class S3FaultsTest {
     }
 
     @Test
-    void deletionExpiresAtTheServerAndBlocksNoLaterPush() {
+    void slowDeletionKeepsItsSigningTimeAndBlocksNoLaterPush() {
         assertThat(store.deleteArtifact(store.pushFile(file).getDigest(), Duration.ZERO))
                 .isTrue();
 
-        assertThat(contentDeletions.remove()).hasParameter("X-Amz-Expires", "300");
+        assertThat(deletionDates).hasSize(3).containsOnly(deletionDates.peek());
         store.verifyArtifact(store.pushFile(file).getDigest());
     }
 
     private void deleteObject(HttpExchange exchange, String key) throws IOException {
-        if (!key.contains(".")) {
-            contentDeletions.add(exchange.getRequestURI());
+        if (!key.contains(".deleting-")) {
+            deletionDates.add(exchange.getRequestHeaders().getFirst("X-Amz-Date"));
+            long second = Instant.now().getEpochSecond();
+            TransferFleet.waitUntil(() -> Instant.now().getEpochSecond() > second);
         }
         Integer status = deletionStatuses.poll();
         if (status == null) {

@@ -1,27 +1,31 @@
 package com.dinvale.modelpool.artifact.s3;
 
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.metrics.CoreMetric;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
 import software.amazon.awssdk.metrics.MetricCollection;
 import software.amazon.awssdk.metrics.MetricPublisher;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
+import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * The deletion of one object. It is signed once, in advance, so the server refuses every attempt after
+ * The deletion of one object. Every attempt is signed with the time of its creation, so the server refuses every attempt after
  * {@link #VALIDITY}, however long this process or the network delays it.
  */
 final class S3Deletion implements MetricPublisher {
-    static final Duration VALIDITY = Duration.ofMinutes(5);
+    /** The most that S3 lets a signature's time differ from its own clock. */
+    static final Duration VALIDITY = Duration.ofMinutes(15);
 
     /** Gives deletions an empty body. Without one, HttpURLConnection repeats a request unnoticed after a closed connection. */
     static final ExecutionInterceptor EMPTY_BODY = new ExecutionInterceptor() {
@@ -37,18 +41,20 @@ final class S3Deletion implements MetricPublisher {
     private final DeleteObjectRequest request;
     private volatile boolean retried = true;
 
-    S3Deletion(S3Presigner presigner, String bucket, String key) {
-        DeleteObjectRequest unsigned =
-                DeleteObjectRequest.builder().bucket(bucket).key(key).build();
-        Map<String, List<String>> signature = presigner
-                .presignDeleteObject(
-                        presigned -> presigned.signatureDuration(VALIDITY).deleteObjectRequest(unsigned))
-                .httpRequest()
-                .rawQueryParameters();
-        request = unsigned.toBuilder()
+    S3Deletion(String bucket, String key) {
+        Clock clock = Clock.fixed(Instant.now(), ZoneOffset.UTC);
+        S3AuthSchemeProvider schemes =
+                parameters -> S3AuthSchemeProvider.defaultProvider().resolveAuthScheme(parameters).stream()
+                        .map(option -> option.toBuilder()
+                                .putSignerProperty(HttpSigner.SIGNING_CLOCK, clock)
+                                .build())
+                        .toList();
+        request = DeleteObjectRequest.builder()
+                .bucket(bucket)
+                .key(key)
                 .overrideConfiguration(configuration -> configuration
-                        .credentialsProvider(AnonymousCredentialsProvider.create())
-                        .rawQueryParameters(signature)
+                        .addPlugin(
+                                client -> ((S3ServiceClientConfiguration.Builder) client).authSchemeProvider(schemes))
                         .putHeader("Content-Length", "0")
                         .addMetricPublisher(this))
                 .build();

@@ -32,19 +32,7 @@ public final class S3Endpoint implements StoreEndpoint {
     private S3Endpoint(StoreLocation location, NodeLoop loop) throws SSLException {
         URI endpoint = location.s3Endpoint();
         layout = new S3Layout(location);
-        presigner = createPresigner(location);
-        // The server is not a node: it gets no node certificate, and is checked against the JVM's authorities.
-        transport = new Transport(loop, Security.LOOPBACK);
-        tls = endpoint != null && endpoint.getScheme().equals("http")
-                ? null
-                : SslContextBuilder.forClient()
-                        .endpointIdentificationAlgorithm("HTTPS")
-                        .build();
-    }
-
-    static S3Presigner createPresigner(StoreLocation location) {
-        URI endpoint = location.s3Endpoint();
-        return S3Presigner.builder()
+        presigner = S3Presigner.builder()
                 .region(Region.of(location.s3Region()))
                 .credentialsProvider(new S3Credentials(location.s3CredentialsFile()))
                 .endpointOverride(endpoint)
@@ -53,6 +41,13 @@ public final class S3Endpoint implements StoreEndpoint {
                         .checksumValidationEnabled(false)
                         .build())
                 .build();
+        // The server is not a node: it gets no node certificate, and is checked against the JVM's authorities.
+        transport = new Transport(loop, Security.LOOPBACK);
+        tls = endpoint != null && endpoint.getScheme().equals("http")
+                ? null
+                : SslContextBuilder.forClient()
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build();
     }
 
     /** Returns the interface, so that verifying a caller does not load this class or the SDK. */

@@ -42,15 +42,15 @@ import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
  * Artifacts in an S3 bucket, which must have read-after-write consistency. S3 has no lock, so an approval and a deletion
  * each write a marker and then look for the other's: whatever their timing, at least one sees the other and gives way.
  */
 public final class S3Store implements ArtifactStore {
-    /** The requests of an older deletion marker have expired, even with the 15 minutes of clock skew that S3 accepts. */
-    private static final Duration DELETION_EXPIRY = S3Deletion.VALIDITY.plusMinutes(16);
+    /** The requests of an older deletion marker have expired, even if the collector's clock was as far ahead as S3 accepts. */
+    private static final Duration DELETION_EXPIRY =
+            S3Deletion.VALIDITY.multipliedBy(2).plusMinutes(1);
 
     /** A request outlasts about 15 s of throttling, and fails about 2 s after the server has become unreachable. */
     private static final RetryStrategy RETRIES = AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -186,13 +186,10 @@ public final class S3Store implements ArtifactStore {
     public boolean deleteArtifact(String digest, Duration minimumIdleTime) {
         String marker = layout.getKey(digest, S3Layout.DELETING + UUID.randomUUID());
         return callServer(() -> {
-            List<S3Deletion> deletions;
-            // Signed before the marker is written, so that they expire before it does.
-            try (S3Presigner presigner = S3Endpoint.createPresigner(location)) {
-                deletions = Stream.of("", S3Layout.MANIFEST, S3Layout.RETAINED)
-                        .map(suffix -> new S3Deletion(presigner, layout.bucket(), layout.getKey(digest, suffix)))
-                        .toList();
-            }
+            // Created before the marker is written, so that they expire before it does.
+            List<S3Deletion> deletions = Stream.of("", S3Layout.MANIFEST, S3Layout.RETAINED)
+                    .map(suffix -> new S3Deletion(layout.bucket(), layout.getKey(digest, suffix)))
+                    .toList();
             uploader.putObject(marker, new byte[0]);
             Map<String, ListedObject> objects = listSuffixes(digest);
             boolean deletable = isStored(objects) && computeIdleSeconds(objects) >= minimumIdleTime.toSeconds();
