@@ -23,6 +23,9 @@ record ReplyDecoder(GatewayRouter router, String modelName, CompletableFuture<In
             }
         } catch (IOException e) {
             onFailure(router.createFailure(Reason.DEADLINE, modelName, String.valueOf(e.getMessage())));
+        } catch (RuntimeException | Error e) {
+            // The call has ended, so nothing else would complete the reply.
+            reply.completeExceptionally(e);
         } finally {
             response.body().release();
         }

@@ -30,6 +30,9 @@ public final class BodyBuffer extends CompositeByteBuf {
             long addedBytes = (long) chunkBytes + (capacity() == 0 ? BufferBudget.CALL_OVERHEAD_BYTES : 0);
             budget.reserve(addedBytes, critical);
             reservedBytes += addedBytes;
+            if (overdrawn) {
+                budget.addOverdrawnBytes(addedBytes);
+            }
             capacity(capacity() + chunkBytes);
         }
         writeBytes(data, data.readerIndex(), data.readableBytes());
@@ -41,14 +44,22 @@ public final class BodyBuffer extends CompositeByteBuf {
 
     /** Whether this is, until its release, the one reply that may exceed the budget. */
     boolean tryOverdraw() {
-        overdrawn = overdrawn || budget.getOverdraft(critical).compareAndSet(false, true);
+        if (!overdrawn && budget.getOverdraft(critical).compareAndSet(false, true)) {
+            overdrawn = true;
+            budget.addOverdrawnBytes(reservedBytes);
+        }
         return overdrawn;
+    }
+
+    boolean canKeepReply() {
+        return overdrawn || budget.canKeepReply(readableBytes(), critical);
     }
 
     @Override
     protected void deallocate() {
         budget.release(reservedBytes, critical);
         if (overdrawn) {
+            budget.addOverdrawnBytes(-reservedBytes);
             budget.getOverdraft(critical).set(false);
         }
         super.deallocate();

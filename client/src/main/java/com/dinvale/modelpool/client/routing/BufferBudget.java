@@ -15,9 +15,15 @@ public final class BufferBudget {
     /** Approximates the objects of a call. */
     public static final int CALL_OVERHEAD_BYTES = 1024;
 
+    /** Replies send their first window unasked, so they may exceed the limit by this much. Further ones are dropped. */
+    private static final long MAX_EXCESS_BYTES = 64 << 20;
+
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
     private final AtomicLong criticalBytes = new AtomicLong();
+    /** The part of {@link #reservedBytes} that belongs to the replies with an overdraft. */
+    private final AtomicLong overdrawnBytes = new AtomicLong();
+
     private final AtomicBoolean criticalOverdraft = new AtomicBoolean();
     private final AtomicBoolean sharedOverdraft = new AtomicBoolean();
 
@@ -47,8 +53,21 @@ public final class BufferBudget {
     }
 
     boolean isWithinLimit(long bodyBytes, boolean critical) {
+        boolean small = bodyBytes <= MAX_SMALL_BYTES;
+        int eighths = critical ? 8 : small ? 7 : 6;
+        // One large reply must not keep the small calls of all models out.
+        long countedBytes = reservedBytes.get() - (small ? overdrawnBytes.get() : 0);
+        return countedBytes <= limitBytes / 8 * eighths || (critical && criticalBytes.get() <= limitBytes / 8);
+    }
+
+    /** Whether a reply without an overdraft may stay. Small ones and those of critical models are dropped last. */
+    boolean canKeepReply(long bodyBytes, boolean critical) {
         int eighths = critical ? 8 : bodyBytes <= MAX_SMALL_BYTES ? 7 : 6;
-        return reservedBytes.get() <= limitBytes / 8 * eighths || (critical && criticalBytes.get() <= limitBytes / 8);
+        return reservedBytes.get() - overdrawnBytes.get() <= limitBytes + MAX_EXCESS_BYTES / 8 * eighths;
+    }
+
+    void addOverdrawnBytes(long byteCount) {
+        overdrawnBytes.addAndGet(byteCount);
     }
 
     /** Returns the flag that is set while a reply of this priority may exceed the limit. */

@@ -45,14 +45,19 @@ abstract class Exchange {
         }
     }
 
-    /** Returns false if the response exceeds {@link #MAX_RESPONSE_BYTES}. */
+    /** The response was cancelled, because it exceeds {@link #MAX_RESPONSE_BYTES} or the buffers. */
+    void onOverflow(String cause) {
+        onLost(cause, true);
+    }
+
+    /** Returns false if the response does not fit. */
     final boolean readData(ByteBuf data, int paddingBytes) {
         if (body == null) {
             body = new BodyBuffer(budget, critical);
         }
         withheldBytes += data.readableBytes() + paddingBytes;
         body.append(data);
-        return body.readableBytes() <= MAX_RESPONSE_BYTES;
+        return body.readableBytes() <= MAX_RESPONSE_BYTES && body.canKeepReply();
     }
 
     /** Returns the bytes by which the stream's window may grow; none while the response must wait for buffers. */
@@ -66,6 +71,10 @@ abstract class Exchange {
         int creditBytes = withheldBytes;
         withheldBytes = 0;
         return creditBytes;
+    }
+
+    final boolean hasPartialResponse() {
+        return body != null;
     }
 
     final void finishResponse() {

@@ -140,14 +140,15 @@ final class Gateway {
         private long reconnectMillis = MIN_RECONNECT_MILLIS;
         private long openedNanos;
         private boolean established;
+        private boolean lastAttemptFailed;
 
         ConnectionSlot() {
             connection = openConnection();
         }
 
-        /** False during a backoff, when the last attempt to connect has failed. */
+        /** False once an attempt to connect has failed, so that no call waits for a gateway that is unreachable. */
         boolean isConnecting() {
-            return connection.isConnecting() || (established && connection.isRetired());
+            return (connection.isConnecting() && !lastAttemptFailed) || (established && connection.isRetired());
         }
 
         private GatewayConnection openConnection() {
@@ -180,6 +181,7 @@ final class Gateway {
         @Override
         public void onRetired(String cause) {
             lastError = cause;
+            lastAttemptFailed = !established;
             if (removed) {
                 return;
             }

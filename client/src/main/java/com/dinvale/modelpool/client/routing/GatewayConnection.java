@@ -302,7 +302,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
             }
             if (!exchange.readData(data, padding)) {
                 cancelExchange(exchange);
-                exchange.onLost("the response exceeds " + Exchange.MAX_RESPONSE_BYTES + " bytes", true);
+                exchange.onOverflow("the response does not fit the caller's buffers");
             } else if (endOfStream) {
                 finishExchange(exchange);
             }

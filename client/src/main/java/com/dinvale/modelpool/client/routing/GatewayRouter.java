@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,12 @@ public final class GatewayRouter {
     public long getDeadlineNanos(String modelName) {
         ModelProfile profile = profiles.get(modelName);
         return profile == null ? GatewayRequest.NO_TIMEOUT : profile.deadlineNanos();
+    }
+
+    /** Has a gateway describe the model again if that is due. {@code fields} are those of a {@link GatewayRequest}. */
+    public void refreshProfile(String modelName, List<AsciiString> fields) {
+        Lane lane = getLane(isCritical(modelName));
+        lane.getLoop().execute(() -> lane.refreshProfile(modelName, fields));
     }
 
     private Lane getLane(boolean critical) {

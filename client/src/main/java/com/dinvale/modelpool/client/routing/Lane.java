@@ -117,37 +117,46 @@ final class Lane {
         scheduleCheck();
     }
 
-    RoutedCall startCall(GatewayRequest request, ReplyListener listener) {
+    private ModelState getModelState(String modelName) {
         if (modelStates.size() > MAX_MODEL_STATES) {
             modelStates.pollFirstEntry();
         }
-        ModelState model = modelStates.computeIfAbsent(
-                request.modelName(), name -> new ModelState(profiles.getOrDefault(name, ModelProfile.UNKNOWN)));
+        return modelStates.computeIfAbsent(
+                modelName, name -> new ModelState(profiles.getOrDefault(name, ModelProfile.UNKNOWN)));
+    }
+
+    RoutedCall startCall(GatewayRequest request, ReplyListener listener) {
+        ModelState model = getModelState(request.modelName());
+        // Another lane may have a newer profile.
+        model.profile = profiles.getOrDefault(request.modelName(), ModelProfile.UNKNOWN);
         RoutedCall call = new RoutedCall(callContext, request, model, listener);
         if (closed) {
             call.endWithoutResult("the caller is closed");
             return call;
         }
-        if (request.isInference() && System.nanoTime() - model.nextProfileNanos >= 0) {
-            requestProfile(request, model);
-        }
         calls.add(call);
-        call.start();
         scheduleCheck();
+        if (request.isInference()) {
+            refreshProfile(request.modelName(), request.fields());
+        }
+        call.start();
         return call;
     }
 
-    /** Asks for the model's profile with the key of {@code cause}, since the lane has none of its own. */
-    private void requestProfile(GatewayRequest cause, ModelState model) {
+    /** Asks for the model's profile if that is due, with the key in a call's {@code fields}, since the lane has none. */
+    void refreshProfile(String name, List<AsciiString> fields) {
+        ModelState model = getModelState(name);
         long nowNanos = System.nanoTime();
+        if (nowNanos - model.nextProfileNanos < 0) {
+            return;
+        }
         model.nextProfileNanos = nowNanos + POLL_PERIOD_NANOS;
-        String name = cause.modelName();
-        int keyIndex = cause.fields().indexOf(HttpHeaderNames.AUTHORIZATION);
+        int keyIndex = fields.indexOf(HttpHeaderNames.AUTHORIZATION);
         GatewayRequest request = new GatewayRequest(
                 "",
                 HttpMethod.GET.asciiName(),
                 AsciiString.of("/v2/models/" + URLEncoder.encode(name, UTF_8) + "/ready"),
-                keyIndex % 2 == 0 ? cause.fields().subList(keyIndex, keyIndex + 2) : List.of(),
+                keyIndex % 2 == 0 ? fields.subList(keyIndex, keyIndex + 2) : List.of(),
                 Unpooled.EMPTY_BUFFER,
                 nowNanos,
                 POLL_PERIOD_NANOS);

@@ -94,6 +94,9 @@ final class RoutedCall {
             Condition condition = attempts.get(index).checkCondition(nowNanos, clockNanos);
             bestCondition = condition.isBetterThan(bestCondition) ? condition : bestCondition;
         }
+        if (bestCondition != Condition.SILENT && attempts.size() > 1) {
+            cancelStalledResponses();
+        }
         if (bestCondition == Condition.HEALTHY || remainingNanos <= 0 || nowNanos - nextAttemptNanos < 0) {
             return;
         }
@@ -109,6 +112,17 @@ final class RoutedCall {
                         .isBetterThan(bestCondition == Condition.SILENT ? Condition.REFUSING : Condition.DEGRADED)
                 && mayRetry(model.failoverBudget)) {
             sendAttempt(selection);
+        }
+    }
+
+    /** The part of a response that a silent gateway has sent holds buffers that the other attempts may need. */
+    private void cancelStalledResponses() {
+        for (Attempt attempt : List.copyOf(attempts)) {
+            if (attempt.hasPartialResponse() && attempt.isSilent()) {
+                attempts.remove(attempt);
+                possiblyExecuted = true;
+                attempt.connection.cancelExchange(attempt);
+            }
         }
     }
 
@@ -274,7 +288,7 @@ final class RoutedCall {
         return new Failure(
                 reason,
                 reason + ": " + (modelName.isEmpty() ? "" : "model '" + modelName + "': ") + detail,
-                fallback,
+                reason.getOutcome() == Outcome.INVALID ? "" : fallback,
                 reason.getOutcome() == Outcome.OVERLOAD
                         ? ThreadLocalRandom.current().nextInt(50, 150)
                         : 0);
@@ -322,7 +336,7 @@ final class RoutedCall {
                 recordSample(ageNanos);
             }
             long limitNanos = getSilenceLimitNanos();
-            if (connection.isSilent() && connection.getSilenceNanos() >= limitNanos) {
+            if (isSilent()) {
                 return Condition.SILENT;
             }
             if (ageNanos < limitNanos || !(overdue || ageNanos > getTimeoutNanos() / 2)) {
@@ -339,6 +353,10 @@ final class RoutedCall {
             return overdue && context.detector().isAvoided(gateway.getAddress(), nowNanos)
                     ? Condition.SLOW
                     : Condition.HEALTHY;
+        }
+
+        boolean isSilent() {
+            return connection.isSilent() && connection.getSilenceNanos() >= getSilenceLimitNanos();
         }
 
         private void recordSample(long latencyNanos) {
@@ -387,6 +405,11 @@ final class RoutedCall {
         void onLost(String cause, boolean reachedGateway) {
             attempts.remove(this);
             handleLoss(this, cause, reachedGateway);
+        }
+
+        @Override
+        void onOverflow(String cause) {
+            endWithoutResult(cause);
         }
 
         @Override
