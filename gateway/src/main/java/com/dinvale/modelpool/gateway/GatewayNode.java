@@ -63,8 +63,8 @@ public final class GatewayNode implements RunningNode {
         coordination = loop.callAndWait(() -> new GatewayCoordination(
                 transport, node, settings.linkPort(), settings.grpcPort(), settings.controllers(), settings.routing()));
         backend = coordination.getBackend();
-        Queue<MeterBinder> unboundMeters =
-                new ConcurrentLinkedQueue<>(List.of(coordination, new RoutingMetrics(loop, backend.getRouter())));
+        RoutingMetrics metrics = new RoutingMetrics(loop, backend.getRouter());
+        Queue<MeterBinder> unboundMeters = new ConcurrentLinkedQueue<>(List.of(coordination, metrics));
         frontend = Frontend.start(
                 transport,
                 backend,
@@ -78,11 +78,12 @@ public final class GatewayNode implements RunningNode {
                         new DirectoryEndpoint(
                                 loop,
                                 coordination::createDirectory,
-                                new NodeEndpoints(
+                                metrics.extendEndpoints(new NodeEndpoints(
                                         node.security(),
                                         backend::isReady,
-                                        registry -> bindMeters(unboundMeters, registry)))));
+                                        registry -> bindMeters(unboundMeters, registry))))));
         unboundMeters.add(frontend);
+        metrics.setReplyCounts(frontend::getReplyCounts);
         frontend.setCallListeners(createCallListeners());
         loop.execute(() -> coordination.setPeerReturnListener(frontend::rebalanceConnections));
         Thread.ofPlatform()

@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.proxy;
 
+import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.DuplexChannel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +23,7 @@ final class CallerChannel implements Executor {
 
     final ProxyContext context;
     final Channel channel;
+    final LingeringClose lingeringClose;
 
     /** Replies whose write has not completed. Their promises belong to the present thread. */
     int unwrittenCount;
@@ -31,6 +34,7 @@ final class CallerChannel implements Executor {
     CallerChannel(ProxyContext context, Channel channel) {
         this.context = context;
         this.channel = channel;
+        lingeringClose = new LingeringClose(channel);
         channel.config().setRecvByteBufAllocator(READ_ALLOCATOR);
     }
 
@@ -61,10 +65,21 @@ final class CallerChannel implements Executor {
     }
 
     private void moveTo(EventLoop target) {
-        if (target.inEventLoop() || unwrittenCount > 0 || !channel.isActive()) {
+        if (target.inEventLoop() || !canMove()) {
             return;
         }
         moving = true;
-        channel.deregister().addListener(left -> target.register(channel).addListener(arrived -> moving = false));
+        channel.deregister().addListener(left -> {
+            // Netty deregisters in a later task, before which the channel may have read or written.
+            EventLoop next = canMove() ? target : channel.eventLoop();
+            next.register(channel).addListener(arrived -> moving = false);
+        });
+    }
+
+    private boolean canMove() {
+        return unwrittenCount == 0
+                && channel.isActive()
+                && !((DuplexChannel) channel).isInputShutdown()
+                && !lingeringClose.isStarted();
     }
 }

@@ -7,6 +7,12 @@ interface CallerConnection {
     /** Frees the buffers of a caller that neither sends nor reads. */
     void checkTimeouts(long nowNanos);
 
-    /** Asks the caller to send no more requests. */
+    /** Asks the caller to send no more requests. May be called again. */
     void startDrain();
+
+    /** Refuses incomplete requests, and closes the connection if none is open, because the proxy is about to exit. */
+    void closeIfIdle();
+
+    /** Releases the requests of a closed connection. One that closes during a move fires no {@code channelInactive}. */
+    void closeRequests();
 }

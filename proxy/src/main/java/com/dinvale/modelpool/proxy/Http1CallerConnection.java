@@ -2,57 +2,69 @@ package com.dinvale.modelpool.proxy;
 
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
+import com.dinvale.modelpool.transport.http.HalfCloseHandler;
+import com.dinvale.modelpool.transport.http.HeaderCountLimit;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.HttpConversionUtil;
-import java.util.ArrayDeque;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One HTTP/1.1 connection of the REST port. Pipelined requests are relayed at once, and answered in order. */
-final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject> implements CallerConnection {
+/**
+ * One HTTP/1.1 connection of the REST port. Like a gateway it handles one request at a time: pipelined bytes stay
+ * undecoded, and stop further reads, until the previous reply has been written.
+ */
+final class Http1CallerConnection extends HttpRequestDecoder implements CallerConnection {
     private static final Logger LOG = LoggerFactory.getLogger(Http1CallerConnection.class);
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/]*");
 
     private final CallerChannel caller;
-    /** In order of arrival, until the reply is written and the body is read. */
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final HeaderCountLimit headerLimit;
+    private final HalfCloseHandler halfClose;
+    private final List<Object> parts = new ArrayList<>(2);
+    /** Set until the reply is written and the body is read. */
+    private @Nullable Request current;
 
-    private @Nullable Request receiving;
+    private boolean receiving;
+    private boolean decoding;
     private boolean draining;
     private boolean inputEnded;
 
-    private Http1CallerConnection(CallerChannel caller) {
+    private Http1CallerConnection(CallerChannel caller, HeaderCountLimit headerLimit) {
+        super(headerLimit.createDecoderConfig().setMaxChunkSize(64 << 10));
         this.caller = caller;
+        this.headerLimit = headerLimit;
+        halfClose = new HalfCloseHandler(caller.channel, caller);
     }
 
     static CallerConnection install(CallerChannel caller) {
-        Http1CallerConnection connection = new Http1CallerConnection(caller);
-        caller.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        caller.channel
-                .pipeline()
-                .addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10)), connection);
+        Http1CallerConnection connection = new Http1CallerConnection(caller, new HeaderCountLimit());
+        caller.channel.pipeline().addLast(connection.halfClose, new HttpResponseEncoder(), connection);
         return connection;
     }
 
@@ -62,32 +74,69 @@ final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws Exception {
+        if (caller.lingeringClose.isStarted() || !caller.channel.isOpen()) {
+            input.skipBytes(input.readableBytes());
+            return;
+        }
+        if (current != null && !receiving) {
+            setReading(false);
+            return;
+        }
+        decoding = true;
+        try {
+            super.decode(context, input, parts);
+            parts.forEach(part -> readPart((HttpObject) part));
+        } finally {
+            decoding = false;
+            parts.forEach(ReferenceCountUtil::release);
+            parts.clear();
+        }
+    }
+
+    @Override
+    protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {}
+
+    /** Unlike the inherited method, never requests another read. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+    }
+
+    private void setReading(boolean reading) {
+        // Netty closes a channel that is asked to read after the end of its input.
+        if (!inputEnded) {
+            caller.channel.config().setAutoRead(reading);
+        }
+    }
+
+    private void readPart(HttpObject part) {
+        Throwable malformed = part.decoderResult().cause();
         if (part instanceof HttpRequest head) {
             startRequest(head);
         }
-        Request request = receiving;
-        if (request == null) {
+        Request request = current;
+        if (request == null || !receiving) {
             return;
         }
-        Throwable malformed = part.decoderResult().cause();
         if (malformed != null) {
             request.keepAlive = false;
-            receiving = null;
+            receiving = false;
             request.refuse(
                     malformed instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.BAD_REQUEST,
+                    HeaderCountLimit.selectStatus(malformed),
                     "malformed HTTP request: " + malformed.getMessage());
         } else if (part instanceof HttpContent content) {
-            receiving = content instanceof LastHttpContent ? null : request;
-            request.appendBody(content.content(), receiving == null);
+            receiving = !(content instanceof LastHttpContent);
+            request.appendBody(content.content(), !receiving);
         }
-        advanceRequests();
+        finishRequest();
     }
 
     private void startRequest(HttpRequest head) {
         Request request = new Request(head);
-        requests.add(request);
-        receiving = request;
+        current = request;
+        receiving = true;
         Http2Headers headers = new DefaultHttp2Headers(false)
                 .method(head.method().asciiName())
                 .path(
@@ -100,27 +149,45 @@ final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject
         boolean keepAlive = request.keepAlive;
         request.keepAlive &= !awaitsContinue;
         request.startCall(headers);
-        if (awaitsContinue && request.hasCall() && requests.size() == 1) {
+        if (awaitsContinue && request.hasCall()) {
             request.keepAlive = keepAlive;
             caller.channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
-    /** Writes the first request's reply. It ends only once its body is read, so that an early refusal is not reset. */
-    private void advanceRequests() {
-        Request first = requests.peek();
-        if (first != null && first.response != null) {
-            first.sendResponse(first.response);
-        } else if (first != null && first.written && !first.equals(receiving)) {
-            requests.remove().close();
-            if (first.keepAlive) {
-                advanceRequests();
-            } else {
-                caller.channel.close();
-            }
-        } else if (first == null && inputEnded) {
-            caller.channel.close();
+    /** A request ends only once its body is read, so that the caller can read an early refusal. */
+    private void finishRequest() {
+        Request request = current;
+        if (request == null || !request.written || receiving) {
+            return;
+        }
+        closeRequests();
+        headerLimit.reset();
+        if (!request.keepAlive) {
+            caller.lingeringClose.startClose();
+            setReading(true);
+        } else if (!decoding && (actualReadableBytes() > 0 || inputEnded)) {
+            caller.executeLater(this::readPipelinedRequest);
+        }
+    }
+
+    private void readPipelinedRequest() {
+        setReading(true);
+        ChannelHandlerContext previous = caller.channel.pipeline().context(halfClose);
+        if (previous != null) {
+            previous.fireChannelRead(Unpooled.EMPTY_BUFFER);
+        }
+        Request request = current;
+        if (inputEnded && request == null) {
+            caller.lingeringClose.startClose();
+        } else if (inputEnded && request != null && receiving) {
+            receiving = false;
+            request.keepAlive = false;
+            request.refuse(Reason.BAD_REQUEST, 400, "the connection ended before the body was complete");
+            finishRequest();
+        } else if (inputEnded && request != null && request.hasCall()) {
+            halfClose.probeClient();
         }
     }
 
@@ -129,22 +196,15 @@ final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
-            Request incomplete = receiving;
-            receiving = null;
-            if (incomplete != null) {
-                incomplete.refuse(Reason.BAD_REQUEST, "the connection ended before the body was complete");
-            }
-            advanceRequests();
+            caller.executeLater(this::readPipelinedRequest);
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        for (Request request = requests.poll(); request != null; request = requests.poll()) {
-            request.close();
-            if (request.response != null) {
-                request.response.body().release();
-            }
+    public void closeRequests() {
+        if (current != null) {
+            current.close();
+            current = null;
         }
     }
 
@@ -156,7 +216,9 @@ final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     public void checkTimeouts(long nowNanos) {
-        List.copyOf(requests).forEach(request -> request.checkTimeout(nowNanos));
+        if (current != null) {
+            current.checkTimeout(nowNanos);
+        }
     }
 
     @Override
@@ -164,58 +226,59 @@ final class Http1CallerConnection extends SimpleChannelInboundHandler<HttpObject
         draining = true;
     }
 
+    /** A request may be in transit, so its reply is sent ahead. */
+    @Override
+    public void closeIfIdle() {
+        if (current != null && receiving) {
+            current.refuseForShutdown();
+        } else if (current == null && actualReadableBytes() == 0 && !caller.lingeringClose.isStarted()) {
+            current = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"));
+            current.keepAlive = false;
+            current.writeReply(OwnReplies.encodeFailure(
+                    caller.context.router().createFailure(Reason.DRAINING, "", OpenRequest.SHUTDOWN_DETAIL), false));
+        }
+    }
+
     private final class Request extends OpenRequest {
         private final HttpVersion version;
+        private final boolean headOnly;
         boolean keepAlive;
         boolean written;
-
-        /** Set while the reply waits for its turn. */
-        @Nullable
-        GatewayResponse response;
 
         Request(HttpRequest head) {
             super(Http1CallerConnection.this.caller);
             version = head.protocolVersion();
+            headOnly = head.method().equals(HttpMethod.HEAD);
             keepAlive = HttpUtil.isKeepAlive(head);
         }
 
         @Override
         void writeReply(GatewayResponse reply) {
-            response = reply;
-            advanceRequests();
-        }
-
-        void sendResponse(GatewayResponse reply) {
-            response = null;
-            keepAlive &= !draining || requests.size() > 1;
+            keepAlive &= !draining || (!receiving && actualReadableBytes() > 0);
+            int bodyBytes = reply.body().readableBytes();
             FullHttpResponse converted = new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_1,
                     HttpResponseStatus.parseLine(reply.headers().status()),
-                    reply.body());
+                    reply.body().skipBytes(headOnly ? bodyBytes : 0));
             reply.headers().forEach(header -> {
                 if (header.getKey().charAt(0) != ':') {
                     converted.headers().add(header.getKey(), header.getValue());
                 }
             });
-            converted
-                    .headers()
-                    .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().readableBytes());
+            converted.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bodyBytes);
             HttpUtil.setKeepAlive(converted.headers(), version, keepAlive);
             ChannelFuture write = caller.channel.writeAndFlush(converted);
             trackWrite(write);
             write.addListener(done -> {
                 written = true;
                 keepAlive &= done.isSuccess();
-                advanceRequests();
+                finishRequest();
             });
         }
 
-        /** Only the first request can be stuck; the others wait for it. */
         @Override
         void abort() {
-            if (equals(requests.peek())) {
-                caller.channel.close();
-            }
+            caller.channel.close();
         }
     }
 }

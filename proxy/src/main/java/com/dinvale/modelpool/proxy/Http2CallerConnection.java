@@ -3,6 +3,7 @@ package com.dinvale.modelpool.proxy;
 import com.dinvale.modelpool.client.routing.BatchingHttp2Handler;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.WireHeaders;
+import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -17,7 +18,9 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,10 @@ import org.slf4j.LoggerFactory;
 final class Http2CallerConnection extends BatchingHttp2Handler implements CallerConnection {
     private static final Logger LOG = LoggerFactory.getLogger(Http2CallerConnection.class);
     private static final int MAX_STREAMS = 4096;
+    /** Beyond this many on all connections, each still gets {@link #GUARANTEED_STREAMS}. Unread replies count too. */
+    private static final int MAX_TOTAL_STREAMS = 32768;
+
+    private static final int GUARANTEED_STREAMS = 16;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     /** Flow control holds back only DATA frames, so a caller that lets other frames accumulate is no longer read. */
     private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
@@ -96,9 +103,32 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
     /** The last stream id is the maximum, so that no request in transit is lost. */
     @Override
     public void startDrain() {
+        if (!connection().goAwaySent()) {
+            sendGoAway(Integer.MAX_VALUE);
+        }
+    }
+
+    /** Names the last stream that was read, so that the caller may repeat later ones. */
+    @Override
+    public void closeIfIdle() {
+        List.copyOf(requests.values()).stream()
+                .filter(request -> !request.inputEnded)
+                .forEach(OpenRequest::refuseForShutdown);
+        if (requests.isEmpty() && !caller.lingeringClose.isStarted()) {
+            sendGoAway(connection().remote().lastStreamCreated());
+            caller.lingeringClose.startClose();
+        }
+    }
+
+    @Override
+    public void closeRequests() {
+        connection().close(ImmediateEventExecutor.INSTANCE.newPromise());
+    }
+
+    private void sendGoAway(int lastStreamId) {
         goAway(
                 getContext(),
-                Integer.MAX_VALUE,
+                lastStreamId,
                 Http2Error.NO_ERROR.code(),
                 Unpooled.EMPTY_BUFFER,
                 getContext().newPromise());
@@ -162,18 +192,26 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
             trackWrite(written);
             if (!inputEnded) {
                 // Tells a caller that is still sending to stop.
-                written.addListener(done -> reset(Http2Error.NO_ERROR));
+                written.addListener(done ->
+                        scheduleTask(LingeringClose.STREAM_RESET_DELAY_NANOS, () -> reset(Http2Error.NO_ERROR)));
             }
             scheduleFlush();
         }
 
         @Override
         final void abort() {
-            if (caller.channel.isWritable()) {
+            if (!stream.isResetSent()) {
                 reset(Http2Error.CANCEL);
-            } else {
-                getContext().close();
+                scheduleTask(LingeringClose.STREAM_RESET_TIMEOUT_NANOS, () -> {
+                    if (stream.state() != Http2Stream.State.CLOSED) {
+                        getContext().close();
+                    }
+                });
             }
+        }
+
+        private void scheduleTask(long delayNanos, Runnable task) {
+            caller.channel.eventLoop().schedule(() -> caller.execute(task), delayNanos, TimeUnit.NANOSECONDS);
         }
 
         private void reset(Http2Error error) {
@@ -267,6 +305,12 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
                 int padding,
                 boolean endOfStream) {
             if (!requests.containsKey(streamId)) {
+                if (caller.context.openCallCount().get() >= MAX_TOTAL_STREAMS
+                        && requests.size() >= GUARANTEED_STREAMS) {
+                    resetStream(context, streamId, Http2Error.REFUSED_STREAM.code(), context.newPromise());
+                    scheduleFlush();
+                    return;
+                }
                 Http2Stream stream = connection().stream(streamId);
                 boolean single =
                         RelayedCall.GRPC_INFER_PATH.contentEquals(headers.path()) || !RelayedCall.isGrpc(headers);

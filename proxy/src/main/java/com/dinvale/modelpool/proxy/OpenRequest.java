@@ -13,6 +13,8 @@ abstract class OpenRequest {
     /** The longest time to send a body or to read a reply, as at a gateway. */
     static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
+    static final String SHUTDOWN_DETAIL = "this proxy is shutting down";
+
     final CallerChannel caller;
     private @Nullable RelayedCall call;
     private long transferStartNanos = System.nanoTime();
@@ -52,10 +54,15 @@ abstract class OpenRequest {
         }
     }
 
-    final void refuse(Reason reason, String detail) {
+    final void refuse(Reason reason, int httpStatus, String detail) {
         if (call != null) {
-            call.refuse(reason, detail);
+            call.refuse(reason, httpStatus, detail);
         }
+    }
+
+    /** Ends a request whose body is incomplete. */
+    final void refuseForShutdown() {
+        refuse(Reason.DRAINING, Reason.DRAINING.getHttpStatus(), SHUTDOWN_DETAIL);
     }
 
     final void trackWrite(ChannelFuture written) {

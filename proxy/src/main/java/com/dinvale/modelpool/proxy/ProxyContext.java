@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 record ProxyContext(
         GatewayRouter router,
         BufferBudget budget,
+        RequestHeapBudget heapBudget,
         LocalEndpoints endpoints,
         boolean keysRequired,
         AtomicInteger openCallCount) {}

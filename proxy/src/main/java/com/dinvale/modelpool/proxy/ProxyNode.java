@@ -13,6 +13,7 @@ import com.dinvale.modelpool.transport.RunningNode;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
@@ -22,9 +23,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,7 +44,8 @@ public final class ProxyNode implements RunningNode {
     /** Requests that were sent before the caller saw the drain arrive within this time. */
     private static final Duration DRAIN_GRACE = Duration.ofMillis(500);
 
-    private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(10);
+    /** Three eighths of the heap in {@code proxy.options}. */
+    private static final long REQUEST_HEAP_BYTES = 96 << 20;
 
     private final ProxySettings settings;
     private final List<NodeLoop> loops;
@@ -94,6 +97,7 @@ public final class ProxyNode implements RunningNode {
         context = new ProxyContext(
                 router,
                 budget,
+                new RequestHeapBudget(REQUEST_HEAP_BYTES),
                 new LocalEndpoints(router, settings.security(), () -> !draining, new ProxyMetrics(router, budget)),
                 !settings.allowAnonymous() && !listenAddress.getAddress().isLoopbackAddress(),
                 new AtomicInteger());
@@ -134,12 +138,20 @@ public final class ProxyNode implements RunningNode {
         return transport.listen(address, usage, MAX_CONNECTIONS_PER_PORT, (Channel channel) -> {
             CallerConnection connection = installer.apply(new CallerChannel(context, channel));
             connections.add(connection);
-            channel.closeFuture().addListener(closed -> connections.remove(connection));
+            channel.closeFuture().addListener(closed -> {
+                connections.remove(connection);
+                connection.getCaller().executeLater(connection::closeRequests);
+            });
         });
     }
 
     private void sweep() {
-        visitConnections(connection -> connection.checkTimeouts(System.nanoTime()));
+        visitConnections(connection -> {
+            if (draining) {
+                connection.startDrain();
+            }
+            connection.checkTimeouts(System.nanoTime());
+        });
         context.router().countGateways(/* critical= */ true).thenAcceptAsync(this::logReadyCount, acceptLoop);
     }
 
@@ -172,19 +184,17 @@ public final class ProxyNode implements RunningNode {
     public void drainAndStop() {
         LOG.info("draining");
         draining = true;
-        httpListener.close();
-        grpcListener.close();
-        acceptLoop.execute(() -> visitConnections(CallerConnection::startDrain));
-        waitForCalls(DRAIN_GRACE, settings.drainTimeout());
+        ConnectionDrain.closeListener(httpListener.channel());
+        ConnectionDrain.closeListener(grpcListener.channel());
+        acceptLoop.execute(this::sweep);
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, DRAIN_GRACE.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+        ConnectionDrain drain =
+                new ConnectionDrain(context.openCallCount()::get, connections::size, settings.drainTimeout());
+        drain.awaitCalls(DRAIN_GRACE.toNanos());
         context.router().close();
-        waitForCalls(Duration.ZERO, DRAIN_GRACE);
+        drain.awaitConnections(() -> visitConnections(CallerConnection::closeIfIdle));
         loops.forEach(NodeLoop::close);
-    }
-
-    private void waitForCalls(Duration minimum, Duration maximum) {
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < (context.openCallCount().get() > 0 ? maximum : minimum).toNanos()) {
-            LockSupport.parkNanos(DRAIN_POLL_PERIOD.toNanos());
-        }
     }
 }

@@ -50,6 +50,8 @@ final class RelayedCall implements ReplyListener {
     /** What HTTP/2 counts for each header beside its text. */
     private static final int HEADER_OVERHEAD_BYTES = 32;
 
+    private static final int HEAP_PER_HEADER_BYTE = 4;
+
     private static final long FIRST_UPLOAD_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CallerChannel caller;
@@ -70,6 +72,10 @@ final class RelayedCall implements ReplyListener {
     private @Nullable Future<?> uploadTimer;
 
     private @Nullable Runnable cancelAction;
+    private int headerBytes;
+    /** The model to which the call's heap is charged; null without a reservation. */
+    private @Nullable String chargedModel;
+
     private boolean critical;
     private boolean ended;
 
@@ -105,7 +111,7 @@ final class RelayedCall implements ReplyListener {
     }
 
     private void readHeaders() {
-        int headerBytes = 0;
+
         for (Map.Entry<CharSequence, CharSequence> header : headers) {
             AsciiString name = AsciiString.of(header.getKey());
             headerBytes += name.length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
@@ -118,18 +124,45 @@ final class RelayedCall implements ReplyListener {
         }
         Matcher matcher = grpc ? null : REST_INFER_PATH.matcher(path);
         if (matcher != null && matcher.matches()) {
-            head.modelName = URLDecoder.decode(matcher.group(1), UTF_8);
+            head.setModelName(URLDecoder.decode(matcher.group(1), UTF_8));
             selectLane();
         }
         if (headerBytes > MAX_HEADER_BYTES) {
-            refuse(Reason.TOO_LARGE, "the headers have " + headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
+            refuse(
+                    Reason.TOO_LARGE,
+                    431,
+                    "the headers have " + headerBytes + " bytes; the limit is " + MAX_HEADER_BYTES);
         } else if (caller.context.keysRequired()
                 && HeaderValues.parseBearerKey(headers.get(HttpHeaderNames.AUTHORIZATION, ""))
                         .isEmpty()
                 && !path.equals(GRPC_LIVE_PATH)) {
             refuse(Reason.UNAUTHENTICATED, "this proxy needs a client key, as 'Authorization: Bearer KEY'");
-        } else {
+        } else if (reserveHeap()) {
             checkBodySize(headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0));
+        }
+    }
+
+    /** Ends the call and returns false if it does not fit. Until a gRPC body names its model, that may be critical. */
+    private boolean reserveHeap() {
+        releaseHeap();
+        if (!caller.context
+                .heapBudget()
+                .tryReserve(head.modelName, critical || head.modelName.isEmpty(), getHeapBytes())) {
+            refuse(Reason.NO_CAPACITY, "this proxy's limit on calls in progress is reached");
+            return false;
+        }
+        chargedModel = head.modelName;
+        return true;
+    }
+
+    private long getHeapBytes() {
+        return RequestHeapBudget.REQUEST_BYTES + (long) HEAP_PER_HEADER_BYTE * headerBytes;
+    }
+
+    private void releaseHeap() {
+        if (chargedModel != null) {
+            caller.context.heapBudget().release(chargedModel, getHeapBytes());
+            chargedModel = null;
         }
     }
 
@@ -157,6 +190,9 @@ final class RelayedCall implements ReplyListener {
             head.readGrpc(data.slice(), headers.get(GRPC_ENCODING));
             if (!head.modelName.isEmpty()) {
                 selectLane();
+            }
+            if (!reserveHeap()) {
+                return;
             }
         }
         if (body == null) {
@@ -215,14 +251,33 @@ final class RelayedCall implements ReplyListener {
 
     private void onUploadTimer() {
         if (uploadTimer != null) {
+            refreshProfile();
             checkUpload();
         }
     }
 
     /** Ends a call that has not been relayed. */
-    void refuse(Reason reason, String detail) {
+    void refuse(Reason reason, int httpStatus, String detail) {
         endUpload();
-        onFailure(router.createFailure(reason, head.modelName, detail));
+        if (reason == Reason.NO_CAPACITY) {
+            refreshProfile();
+        }
+        GatewayResponse response = OwnReplies.encodeFailure(router.createFailure(reason, head.modelName, detail), grpc);
+        if (!grpc) {
+            response.headers().status(Integer.toString(httpStatus));
+        }
+        onResponse(response);
+    }
+
+    private void refuse(Reason reason, String detail) {
+        refuse(reason, reason.getHttpStatus(), detail);
+    }
+
+    /** A call that an outdated deadline or priority refuses is never relayed, which is what refreshes those otherwise. */
+    private void refreshProfile() {
+        if (!head.modelName.isEmpty()) {
+            router.refreshProfile(head.modelName, List.copyOf(fields));
+        }
     }
 
     @Override
@@ -237,6 +292,7 @@ final class RelayedCall implements ReplyListener {
                 response.body().release();
             } else {
                 ended = true;
+                releaseHeap();
                 replyWriter.accept(response);
             }
         });
@@ -244,6 +300,7 @@ final class RelayedCall implements ReplyListener {
 
     /** The caller has gone. Does nothing after the reply. */
     void cancel() {
+        releaseHeap();
         endUpload();
         if (!ended && cancelAction != null) {
             cancelAction.run();

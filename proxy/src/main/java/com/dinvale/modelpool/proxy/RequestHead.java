@@ -35,6 +35,7 @@ final class RequestHead {
     /** Bounds the work on a compressed body. */
     private static final int MAX_INFLATED_BYTES = 16 << 10;
 
+    private static final int MAX_NAME_LENGTH = 128;
     private static final int MAX_FIELD_COUNT = 4096;
     private static final int MAX_TEXT_BYTES = 1024;
     /** Longer JSON is searched only at its start. A later timeout is then enforced by the gateway alone. */
@@ -46,6 +47,11 @@ final class RequestHead {
 
     String modelName = "";
     long timeoutNanos = GatewayRequest.NO_TIMEOUT;
+
+    /** The router keeps state for each name, so one that is too long for any model is truncated. */
+    void setModelName(String name) {
+        modelName = name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH + 1));
+    }
 
     /** {@code body} starts with the prefix of a gRPC message. */
     void readGrpc(ByteBuf body, @Nullable CharSequence encoding) {
@@ -77,7 +83,7 @@ final class RequestHead {
         }
         int length = input.readRawVarint32();
         if (length <= MAX_TEXT_BYTES && fieldNumber == ModelInferRequest.MODEL_NAME_FIELD_NUMBER) {
-            modelName = new String(input.readRawBytes(length), UTF_8);
+            setModelName(new String(input.readRawBytes(length), UTF_8));
         } else if (length <= MAX_TEXT_BYTES && fieldNumber == ModelInferRequest.PARAMETERS_FIELD_NUMBER) {
             readParameter(CodedInputStream.newInstance(input.readRawBytes(length)));
         } else {

@@ -43,6 +43,9 @@ final class FakeGateway implements AutoCloseable {
             GatewayDirectory.newBuilder().setReady(true).build();
     volatile boolean holding;
     volatile int delayMillis;
+    /** Whether the result of a first attempt is sent without its end. */
+    volatile boolean truncating;
+
     /** If not null, the body of every result. */
     volatile byte[] result;
 
@@ -116,6 +119,7 @@ final class FakeGateway implements AutoCloseable {
         private final ByteBuf body = Unpooled.buffer();
         private Http2Headers request;
         private boolean held;
+        private boolean truncated;
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
@@ -146,6 +150,7 @@ final class FakeGateway implements AutoCloseable {
                 writeReply(context, headers, Unpooled.EMPTY_BUFFER);
             } else {
                 held = holding;
+                truncated = truncating && !request.contains("modelpool-duplicate");
                 arrivals.add(new Arrival(request, context.channel().parent()));
                 if (refusal != null) {
                     headers.status("429").set("modelpool-reason", refusal).set("retry-after", "1");
@@ -161,9 +166,9 @@ final class FakeGateway implements AutoCloseable {
             }
         }
 
-        private static void writeReply(ChannelHandlerContext context, Http2Headers headers, ByteBuf content) {
+        private void writeReply(ChannelHandlerContext context, Http2Headers headers, ByteBuf content) {
             context.write(new DefaultHttp2HeadersFrame(headers));
-            context.writeAndFlush(new DefaultHttp2DataFrame(content, true));
+            context.writeAndFlush(new DefaultHttp2DataFrame(content, !truncated));
         }
 
         @Override

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.transport.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -192,8 +193,8 @@ class ProxyTest {
         "'Content-Length: 10', 400",
         "'Content-Length: ten', 400",
         "'grpc-timeout: soon', 400",
-        "'Cookie: LONG', 413",
-        "'Via: LONGLONG', 413"
+        "'Cookie: LONG', 431",
+        "'Via: LONGLONG', 431"
     })
     void refusesAMalformedRequestItself(String header, int expectedStatus) throws IOException {
         startProxy(first);
@@ -590,5 +591,64 @@ class ProxyTest {
                         .join()
                         .body())
                 .isEqualTo(tensor);
+    }
+
+    @Test
+    void learnsARaisedDeadlineFromSlowUploads() {
+        first.deadlineMillis = 100;
+        startProxy(first);
+        infer("bulk", "{}");
+        first.deadlineMillis = 60_000;
+        waitUntil(() -> {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort())) {
+                socket.getOutputStream()
+                        .write("POST /v2/models/bulk/infer HTTP/1.1\r\nContent-Length: 2\r\n\r\n{"
+                                .getBytes(ISO_8859_1));
+                LockSupport.parkNanos(500_000_000);
+                socket.getOutputStream().write('}');
+                return new String(socket.getInputStream().readNBytes(12), ISO_8859_1).equals("HTTP/1.1 200");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    @Test
+    void doesNotWaitForAGatewayThatItCouldNotReach() {
+        startProxy(first);
+        infer("bulk", "{}");
+        first.pause();
+        waitUntil(() -> readMetric("gateways_ready") == 0);
+        assertOwnReply(infer("bulk", "{}"), Reason.NO_CAPACITY);
+        // These outlast the backoff, after which the proxy connects again for 5 s.
+        for (int count = 0; count < 15; count++) {
+            assertOwnReply(infer("bulk", "{\"parameters\": {\"timeout\": 4000000}}"), Reason.NO_CAPACITY);
+            LockSupport.parkNanos(100_000_000);
+        }
+    }
+
+    @Test
+    void failsOverFromAGatewayThatPausesDuringALargeResult() {
+        startProxy(first, second);
+        for (FakeGateway gateway : List.of(first, second)) {
+            gateway.result = new byte[BUFFER_BYTES];
+            gateway.truncating = true;
+        }
+        var reply = startCalls("bulk", 1).getFirst();
+        waitUntil(() -> reply.isDone() || readMetric("buffered_bytes") > BUFFER_BYTES);
+        (first.arrivals.size() > first.countDuplicates() ? first : second).pause();
+        assertThat(reply.join().body().length()).isEqualTo(BUFFER_BYTES);
+    }
+
+    @Test
+    void dropsUnreadResultsInsteadOfHoldingThemAll() {
+        startProxy(first);
+        first.result = new byte[1 << 20];
+        first.truncating = true;
+        first.delayMillis = 1000;
+        var replies = startCalls("bulk", 200);
+        waitUntil(() -> replies.stream().filter(CompletableFuture::isDone).count() >= 100);
+        assertThat(readMetric("buffered_bytes")).isLessThan(BUFFER_BYTES + (66 << 20));
+        first.close();
     }
 }

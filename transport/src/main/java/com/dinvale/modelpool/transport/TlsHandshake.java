@@ -3,6 +3,9 @@ package com.dinvale.modelpool.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
@@ -95,6 +98,8 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
                 result.completeExceptionally(findRootCause(handshake.cause()));
                 return;
             }
+            // An HTTP client may end its output directly after a request.
+            channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, usage == TlsCredentials.Usage.HTTP_SERVER);
             // Parses the certificate here, and keeps the role for the target loop.
             TlsCredentials.findPeerRole(channel);
             targetLoop.adoptChannel(channel).thenRun(this::activateHandlers).exceptionally(cause -> {
@@ -108,6 +113,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     private void activateHandlers() {
         ChannelHandlerContext context = channel.pipeline().context(this);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         initializer.accept(channel);
         context.fireChannelActive();
         result.complete(channel);
@@ -115,6 +121,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
             context.fireChannelRead(message);
         }
         context.fireChannelReadComplete();
+        if (((DuplexChannel) channel).isInputShutdown()) {
+            if (channel.config().getOption(ChannelOption.ALLOW_HALF_CLOSURE)) {
+                context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            } else {
+                channel.close();
+            }
+        }
         channel.pipeline().remove(this);
     }
 

@@ -62,7 +62,8 @@ final class PolicyStore implements AutoCloseable {
             Files.createDirectories(directory);
             lockChannel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lockChannel.tryLock() == null) {
-                throw new OperationFailedException("another gateway process uses " + directory + "; give each its own --id");
+                throw new OperationFailedException(
+                        "another gateway process uses " + directory + "; give each its own --id");
             }
             StateFiles.syncPath(directory.resolve(".."));
             return computeFileId(lockFile);
@@ -76,7 +77,8 @@ final class PolicyStore implements AutoCloseable {
         Policy policy = Policy.getDefaultInstance();
         try {
             policy = StateFiles.readMessage(policyFile, Policy.parser());
-            long resumableId = StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
+            long resumableId =
+                    StateFiles.readMessage(resumableFile, Int64Value.parser()).getValue();
             return new StoredPolicy(storageId, policy, storageId != 0 && resumableId == computeFileId(policyFile));
         } catch (IOException e) {
             if (!(e instanceof NoSuchFileException)) {
@@ -88,7 +90,8 @@ final class PolicyStore implements AutoCloseable {
 
     private static long computeFileId(Path file) throws IOException {
         String identity = Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime");
-        return ByteBuffer.wrap(Digests.createSha256().digest(identity.getBytes(UTF_8))).getLong();
+        return ByteBuffer.wrap(Digests.createSha256().digest(identity.getBytes(UTF_8)))
+                .getLong();
     }
 
     /**
@@ -107,7 +110,8 @@ final class PolicyStore implements AutoCloseable {
         boolean confirmable = !failing || tryInvalidate();
         if (failing) {
             Runnable remaining = confirmable ? () -> {} : onStored;
-            retry = writer.schedule(() -> writeUntilStored(policy, resumable, remaining), RETRY_SECONDS, TimeUnit.SECONDS);
+            retry = writer.schedule(
+                    () -> writeUntilStored(policy, resumable, remaining), RETRY_SECONDS, TimeUnit.SECONDS);
         }
         if (confirmable) {
             onStored.run();
@@ -123,7 +127,11 @@ final class PolicyStore implements AutoCloseable {
             return true;
         } catch (IOException e) {
             if (!failing) {
-                LOG.error("cannot store revision {} in {}, so a restart would lose it: {}", policy.getRevision(), directory, e.toString());
+                LOG.error(
+                        "cannot store revision {} in {}, so a restart would lose it: {}",
+                        policy.getRevision(),
+                        directory,
+                        e.toString());
             }
             return false;
         }

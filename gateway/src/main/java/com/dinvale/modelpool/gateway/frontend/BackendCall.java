@@ -83,7 +83,9 @@ final class BackendCall implements InferenceCall<ByteBuf> {
                 : state.routingLoop.clientKeys.checkAccess(policy, clientKey, modelName);
         if (denial != null) {
             state.invalidRequestCount.increment();
-            onFailure(Objects.requireNonNullElse(state.checkLease(policy, modelName), denial), CallTrace.NONE);
+            onFailure(
+                    Objects.requireNonNullElse(state.checkLease(policy.getRevision(), modelName), denial),
+                    CallTrace.NONE);
             return;
         }
         model = policy.findModel(modelName);
@@ -177,7 +179,8 @@ final class BackendCall implements InferenceCall<ByteBuf> {
     @Override
     public void onFailure(Failure failure, CallTrace trace) {
         releasePermit(true);
-        if (permits != null && failure.reason() == Reason.QUOTA_EXCEEDED) {
+        // A duplicate gets only spare tokens, so its refusal says nothing about first attempts.
+        if (permits != null && !duplicate && failure.reason() == Reason.QUOTA_EXCEEDED) {
             permits.recordQuotaRefusal(failure, connection.getNanos());
         }
         deliverFailure(failure, trace);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallMemory {
     /** Approximates the objects of a call. */
-    private static final int CALL_OVERHEAD_BYTES = 1024;
+    static final int CALL_OVERHEAD_BYTES = 1024;
 
     private final ClientConnection connection;
     private final FrontendState state;
@@ -96,6 +96,11 @@ final class CallMemory {
             });
         });
         return stepSubmitted;
+    }
+
+    /** Returns how much of the reply the connection has taken. */
+    int countWrittenBytes() {
+        return stepSubmitted ? 0 : buffer.readerIndex();
     }
 
     /** Returns the {@code byteCount} of the current reservation. */

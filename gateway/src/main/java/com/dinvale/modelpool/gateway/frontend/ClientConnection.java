@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
+import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -39,6 +40,9 @@ final class ClientConnection implements Executor {
         /** Ends the open calls, each with a reply. */
         void failCalls();
 
+        /** Closes the connection unless a call is open, because the gateway is about to exit. */
+        void closeIfIdle();
+
         /** Whether a reply is partly written. Its promises would complete on the loop that created them. */
         boolean hasPendingWrites();
 
@@ -54,6 +58,7 @@ final class ClientConnection implements Executor {
 
     private final Protocol protocol;
     private final TrafficClassifier classifier;
+    private final LingeringClose lingeringClose;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean mailboxScheduled = new AtomicBoolean();
     private final Runnable mailboxTask = this::runMailbox;
@@ -82,6 +87,7 @@ final class ClientConnection implements Executor {
         loopClass = accepted.loopClass();
         this.protocol = protocol;
         classifier = new TrafficClassifier(multiplexed);
+        lingeringClose = new LingeringClose(channel);
         openedNanos = getNanos();
         criticalUntilNanos = openedNanos;
         maxAgeNanos =
@@ -91,7 +97,11 @@ final class ClientConnection implements Executor {
         loop.connections.add(this);
         channel.closeFuture().addListener(closed -> {
             state.connections.remove(this);
-            execute(() -> loop.connections.remove(this));
+            execute(() -> {
+                loop.connections.remove(this);
+                // A channel that closes while it is not registered fires no channelInactive.
+                protocol.closeCalls();
+            });
         });
         execute(this::moveIfNeeded);
     }
@@ -179,8 +189,22 @@ final class ClientConnection implements Executor {
         return retired || state.draining;
     }
 
-    void failCalls() {
-        protocol.failCalls();
+    /** Ends the open calls, and closes the connection if their replies are written. */
+    void closeForShutdown() {
+        if (!isClosing()) {
+            protocol.failCalls();
+            protocol.closeIfIdle();
+        }
+    }
+
+    /** Closes the connection once the client has what was written. */
+    void closeAfterDelivery() {
+        lingeringClose.startClose();
+        setBlocked(false);
+    }
+
+    boolean isClosing() {
+        return lingeringClose.isStarted() || !channel.isOpen();
     }
 
     /** Called once per call, as soon as it is known to be large or small. */
@@ -234,7 +258,7 @@ final class ClientConnection implements Executor {
 
     private boolean canMove() {
         ChannelOutboundBuffer unwritten = channel.unsafe().outboundBuffer();
-        return channel.isOpen()
+        return !isClosing()
                 && !throttled
                 && (unwritten == null || unwritten.totalPendingWriteBytes() == 0)
                 && !protocol.hasPendingWrites();
@@ -245,9 +269,6 @@ final class ClientConnection implements Executor {
         if (channel.isOpen()) {
             loop.connections.add(this);
             updateAutoRead();
-        } else {
-            // A channel that closes while it is not registered fires no channelInactive.
-            protocol.closeCalls();
         }
         runMailbox();
     }

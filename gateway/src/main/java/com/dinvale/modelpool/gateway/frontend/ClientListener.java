@@ -6,15 +6,13 @@ import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
+import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,11 +30,6 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
     private static final int ACCEPTS_PER_ITERATION = 128;
 
     private static final long ACCEPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final int MAX_TTL = 255;
-    private static final ChannelOption<Integer> IP_MINTTL = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
-    private static final ChannelOption<Integer> IPV6_MINHOPCOUNT =
-            new IntegerUnixChannelOption("IPV6_MINHOPCOUNT", 41, 73);
 
     /** @param installer adds the protocol's handlers to a connection */
     record Port(
@@ -130,19 +123,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         loop.schedule(ACCEPT_RETRY_NANOS, () -> listener.config().setAutoRead(true));
     }
 
-    /**
-     * Closes the port without resetting a connection that the kernel has established but not handed over yet. A minimum
-     * TTL makes the kernel drop new SYNs while those are accepted; a client that repeats its SYN is refused.
-     */
     void closeGracefully() {
-        loop.execute(() -> {
-            loop.schedule(CLOSE_DELAY_NANOS, listener::close);
-            try {
-                listener.config().setOption(IP_MINTTL, MAX_TTL);
-                listener.config().setOption(IPV6_MINHOPCOUNT, MAX_TTL);
-            } catch (ChannelException e) {
-                LOG.debug("the listener on {} has no minimum TTL", port.address(), e);
-            }
-        });
+        ConnectionDrain.closeListener(listener);
     }
 }

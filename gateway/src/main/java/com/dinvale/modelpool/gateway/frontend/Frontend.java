@@ -3,11 +3,13 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
+import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -29,7 +31,7 @@ import java.util.stream.Stream;
 public final class Frontend implements MeterBinder, AutoCloseable {
     private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(20);
 
-    /** How long the last replies may take to be written, and the connections to close. */
+    /** How long the connections may take to close. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
     /** After {@code maxConnectionAge}, unless that is zero, a client is asked to reconnect. */
@@ -69,7 +71,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
                             TlsCredentials.Usage.HTTP_SERVER,
                             state.restConnectionCount,
                             FrontendState.MAX_REST_CONNECTIONS,
-                            accepted -> accepted.channel().pipeline().addLast(new RestConnection(accepted, endpoints))),
+                            accepted -> RestConnection.install(accepted, endpoints)),
                     handshakeQueues);
             grpcListener = new ClientListener(
                     state,
@@ -102,6 +104,10 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         state.callListeners = List.copyOf(listeners);
     }
 
+    public ReplyCounts getReplyCounts(String modelName) {
+        return state.getReplyCounts(modelName);
+    }
+
     /** Asks the present clients to reconnect soon, because a load balancer now has another gateway to choose. */
     public void rebalanceConnections() {
         state.connections.forEach(connection -> connection.execute(connection::retireSoon));
@@ -109,7 +115,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
 
     /**
      * Closes the ports, asks clients to go elsewhere with GOAWAY and {@code Connection: close}, and blocks until every
-     * call has its reply. {@code stopAdmission} runs once the requests in transit have arrived. Calls that are open
+     * reply has arrived. {@code stopAdmission} runs once the requests in transit have arrived. Calls that are open
      * after {@code timeout} get a fallback, and the result is then false.
      */
     public boolean drain(Duration timeout, Runnable stopAdmission) {
@@ -119,12 +125,12 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         state.connections.forEach(connection -> connection.execute(connection::retire));
         waitUntil(() -> false, Duration.ofNanos(state.tuning.drainGraceNanos()));
         stopAdmission.run();
-        if (waitUntil(() -> state.openCallCount.get() == 0, timeout)) {
-            return true;
-        }
-        state.connections.forEach(connection -> connection.execute(connection::failCalls));
-        waitUntil(() -> state.openCallCount.get() == 0, CLOSE_TIMEOUT);
-        return false;
+        ConnectionDrain drain = new ConnectionDrain(state.openCallCount::get, state.connections::size, timeout);
+        boolean finished = drain.awaitCalls(state.tuning.drainGraceNanos());
+
+        drain.awaitConnections(
+                () -> state.connections.forEach(connection -> connection.execute(connection::closeForShutdown)));
+        return finished;
     }
 
     private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

@@ -2,16 +2,19 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.dinvale.modelpool.api.Durations;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.CallTrace;
+import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
@@ -69,12 +72,13 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private RequestTrace trace = RequestTrace.NONE;
     private long writeStartNanos;
     private String modelName = "";
-    /** The policy from which {@link #model}, {@link #maxRequestBytes} and the verdict on the key come. */
-    private PolicySnapshot policy = PolicySnapshot.NONE;
+    /** The revision from which {@link #model}, {@link #maxRequestBytes} and the verdict on the key come. */
+    private long policyRevision;
 
     private @Nullable ModelPolicy model;
     private int maxRequestBytes = Limits.MAX_REQUEST_BYTES;
     private @Nullable BackendCall backendCall;
+    private Scheduler.@Nullable Timer stepTimer;
     private boolean admitted;
     private boolean classified;
 
@@ -113,7 +117,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     /** Checks the key and the size for the model that the codec names, if any. Returns false if that ends the call. */
     private boolean applyPolicy() {
-        policy = state.backend.getPolicy();
+        PolicySnapshot policy = state.backend.getPolicy();
+        policyRevision = policy.getRevision();
         modelName = codec.getModelName();
         model = policy.findModel(modelName);
         memory.setModel(model);
@@ -141,7 +146,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         return bodyBytes <= maxRequestBytes;
     }
 
-    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@link #policy} may be outdated. */
+    /** Ends the call with {@code denial}, or with {@code POLICY_STALE} if {@link #policyRevision} may be outdated. */
     private void denyCall(Failure denial) {
         state.invalidRequestCount.increment();
         classifyCall();
@@ -149,9 +154,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         endBackendCall(denial);
         releaseMemory();
         String deniedModel = modelName;
-        PolicySnapshot checkedPolicy = policy;
+        long checkedRevision = policyRevision;
         connection.queryBackend(
-                () -> Objects.requireNonNullElse(state.checkLease(checkedPolicy, deniedModel), denial), this::refuse);
+                () -> Objects.requireNonNullElse(state.checkLease(checkedRevision, deniedModel), denial), this::refuse);
     }
 
     private void onModelKnown() {
@@ -166,7 +171,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void startBackendCall(boolean early) {
-        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos, policy.getRevision());
+        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos, policyRevision);
         backendCall = started;
         started.start(early);
     }
@@ -334,11 +339,21 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (reserveOrRefuse(memory.getBuffer().capacity())) {
             phase = Phase.WRITING;
             reportCall(null);
-            writeResult(memory.takeBuffer());
+            // The buffer's reader index shows how far the reply has been written.
+            writeResult(memory.getBuffer().retain());
         }
     }
 
     private void reportCall(@Nullable Reason reason) {
+        ReplyCounts counts = state.getAccount(model).replyCounts;
+        if (reason == null) {
+            counts.recordResult(connection.getNanos() - arrivalNanos);
+        } else {
+            counts.recordFailure(reason);
+        }
+        if (reason == Reason.UNKNOWN_MODEL && model == null) {
+            state.invalidRequestCount.increment();
+        }
         List<Consumer<CallRecord>> listeners = state.callListeners;
         if (!listeners.isEmpty()) {
             CallRecord call = new CallRecord(
@@ -361,10 +376,37 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Replaces the buffer with what {@code next} makes of it, and then continues, unless the call has ended. */
     private void runStep(Step next, boolean inline) {
         step = next;
+        long timeoutNanos = Math.min(
+                Math.min(headers.timeoutNanos(), codec.getTimeoutNanos()),
+                model == null || model.getDeadlineNanos() == 0 ? Long.MAX_VALUE : model.getDeadlineNanos());
         if (inline) {
             finishStep(memory.runStep(this));
         } else if (!memory.submitStep(this, this::finishStep)) {
             refuseForMemory();
+        } else if (timeoutNanos != Long.MAX_VALUE && backendCall == null) {
+            // A backend call has a deadline timer of its own.
+            stepTimer = connection
+                    .getLoop()
+                    .loop
+                    .schedule(
+                            timeoutNanos - (connection.getNanos() - arrivalNanos),
+                            () -> connection.execute(() -> failAtDeadline(timeoutNanos)));
+        }
+    }
+
+    private void failAtDeadline(long timeoutNanos) {
+        refuse(state.createFailure(
+                phase == Phase.PROCESSING ? Reason.DEADLINE : Reason.NO_CAPACITY,
+                modelName,
+                "this gateway could not convert the " + (step == Step.ENCODE_REPLY ? "result" : "request")
+                        + " within the deadline of " + Durations.formatNanos(timeoutNanos)
+                        + "; binary tensors are faster"));
+    }
+
+    private void cancelStepTimer() {
+        if (stepTimer != null) {
+            stepTimer.cancel();
+            stepTimer = null;
         }
     }
 
@@ -383,6 +425,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void finishStep(@Nullable Throwable error) {
+        cancelStepTimer();
         if (checkStep(error)) {
             switch (step) {
                 case INFLATE -> {
@@ -448,8 +491,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                 phase == Phase.PROCESSING
                         ? state.createFailure(
                                 Reason.DEADLINE, modelName, "no result within this gateway's drain timeout")
-                        : state.createFailure(
-                                Reason.DRAINING, modelName, "this gateway is shutting down; try another"));
+                        : state.createDrainingFailure(modelName));
     }
 
     final void onFailure(BackendCall source, Failure failure, CallTrace backendTrace) {
@@ -522,13 +564,20 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
                     "the body arrived too slowly; the timeout is " + timeoutNanos / 1_000_000 + " ms"));
         } else if (phase == Phase.WRITING && writeStartNanos == 0) {
             writeStartNanos = nowNanos;
-        } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > timeoutNanos) {
+        } else if (phase == Phase.WRITING && nowNanos - writeStartNanos > getWriteTimeoutNanos(timeoutNanos)) {
             state.slowClientCount.increment();
             abortReply();
         }
     }
 
+    /** Counts from the start of the reply, because sockets take data in bursts of several megabytes. */
+    private long getWriteTimeoutNanos(long progressTimeoutNanos) {
+        int periodCount = 1 + memory.countWrittenBytes() / RequestBody.PROGRESS_BYTES;
+        return Math.min(periodCount * progressTimeoutNanos, state.tuning.transferTimeoutNanos());
+    }
+
     private void releaseMemory() {
+        cancelStepTimer();
         body.takeBuffer().release();
         memory.release();
     }

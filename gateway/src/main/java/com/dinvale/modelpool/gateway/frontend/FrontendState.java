@@ -3,11 +3,11 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Outcome;
-import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.backend.InferenceBackend;
+import com.dinvale.modelpool.gateway.backend.ReplyCounts;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -28,11 +28,12 @@ final class FrontendState {
     static final int MAX_REST_CONNECTIONS = 8192;
     static final int MAX_GRPC_CONNECTIONS = 2048;
 
-    /** One model's share of the buffers, the codec threads and the early admissions. */
+    /** One model's share of the buffers, the codec threads and the early admissions, and its replies. */
     static final class ModelAccount {
         final BufferBudget.Usage usage = new BufferBudget.Usage();
         final CodecThreads.TaskQueue codecTasks = new CodecThreads.TaskQueue();
         final UploadPermits uploadPermits = new UploadPermits();
+        final ReplyCounts replyCounts = new ReplyCounts();
 
         /** When a reservation last failed; 0 if none has. */
         volatile long exhaustedNanos;
@@ -106,6 +107,11 @@ final class FrontendState {
                 : accounts.computeIfAbsent(model.getName(), name -> new ModelAccount());
     }
 
+    ReplyCounts getReplyCounts(String modelName) {
+        ModelAccount account = accounts.get(modelName);
+        return account == null ? ReplyCounts.NONE : account.replyCounts;
+    }
+
     /** Creates an overload or a fallback that the front end itself has decided. */
     Failure createFailure(Reason reason, String modelName, String detail) {
         ModelPolicy model = backend.getPolicy().findModel(modelName);
@@ -118,10 +124,14 @@ final class FrontendState {
                         : 0);
     }
 
-    /** Returns null if an answer that follows from {@code policy} is still valid. Called on the routing loop. */
+    Failure createDrainingFailure(String modelName) {
+        return createFailure(Reason.DRAINING, modelName, "this gateway is shutting down; try another");
+    }
+
+    /** Returns null if an answer that follows from {@code revision} is still valid. Called on the routing loop. */
     @Nullable
-    Failure checkLease(PolicySnapshot policy, String modelName) {
-        return backend.hasLease() && backend.getPolicy().getRevision() == policy.getRevision()
+    Failure checkLease(long revision, String modelName) {
+        return backend.hasLease() && backend.getPolicy().getRevision() == revision
                 ? null
                 : createFailure(
                         Reason.POLICY_STALE,

@@ -167,7 +167,7 @@ final class GrpcMetadataCall implements StreamCall {
 
     @Override
     public void failForShutdown() {
-        endCall(client.state.createFailure(Reason.DRAINING, "", "this gateway is shutting down; try another"));
+        endCall(client.state.createDrainingFailure(""));
     }
 
     @Override

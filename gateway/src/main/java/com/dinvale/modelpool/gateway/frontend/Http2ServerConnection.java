@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.transport.http.HttpHandler;
+import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -151,38 +152,41 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     }
 
     /** Writes a whole response. Takes ownership of {@code body}, which is not empty if there are {@code trailers}. */
-    void writeReply(Http2Stream stream, Http2Headers headers, ByteBuf body, @Nullable Http2Headers trailers) {
+    ChannelFuture writeReply(Http2Stream stream, Http2Headers headers, ByteBuf body, @Nullable Http2Headers trailers) {
         ChannelHandlerContext context = getContext();
         if (replyBatch.accepts(stream, body.readableBytes())) {
             try {
-                finishReply(stream, replyBatch.addReply(stream, headers, body, trailers));
+                return finishReply(stream, replyBatch.addReply(stream, headers, body, trailers));
             } catch (Http2Exception e) {
                 onError(context, true, e);
-            }
-        } else if (!body.isReadable()) {
-            body.release();
-            writeLastHeaders(stream, headers);
-        } else {
-            encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
-            var written = encoder().writeData(context, stream.id(), body, 0, trailers == null, context.newPromise());
-            if (trailers == null) {
-                finishReply(stream, written);
-            } else {
-                writeLastHeaders(stream, trailers);
+                return context.newFailedFuture(e);
             }
         }
+        if (!body.isReadable()) {
+            body.release();
+            return writeLastHeaders(stream, headers);
+        }
+        encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
+        var written = encoder().writeData(context, stream.id(), body, 0, trailers == null, context.newPromise());
+        return trailers == null ? finishReply(stream, written) : writeLastHeaders(stream, trailers);
     }
 
     void writeRestFailure(Http2Stream stream, Failure failure) {
         writeRestFailure(stream, client.getLoop().restReplies.encodeFailure(failure));
     }
 
-    /** A failure has no reservation, so its body is left out rather than kept until the client's window has room. */
+    /** The body waits for a busy connection if a reservation fits. It is left out if the client gives the stream no window. */
     void writeRestFailure(Http2Stream stream, RestReply reply) {
-        ByteBuf body = replyBatch.accepts(stream, reply.body.length)
-                ? Unpooled.wrappedBuffer(reply.body)
-                : Unpooled.EMPTY_BUFFER;
-        writeReply(stream, reply.getHttp2Headers(), body, null);
+        MetadataReservation reservation = new MetadataReservation(client);
+        boolean hasBody = replyBatch.accepts(stream, reply.body.length)
+                || (reply.body.length <= encoder().flowController().windowSize(stream)
+                        && reservation.addBytes(reply.body.length + CallMemory.CALL_OVERHEAD_BYTES) == null);
+        writeReply(
+                        stream,
+                        reply.getHttp2Headers(),
+                        hasBody ? Unpooled.wrappedBuffer(reply.body) : Unpooled.EMPTY_BUFFER,
+                        null)
+                .addListener(written -> reservation.release());
     }
 
     void writeGrpcFailure(Http2Stream stream, Failure failure) {
@@ -214,17 +218,24 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
         writeLastHeaders(stream, GrpcHeaders.SUCCESS);
     }
 
-    private void writeLastHeaders(Http2Stream stream, Http2Headers headers) {
+    private ChannelFuture writeLastHeaders(Http2Stream stream, Http2Headers headers) {
         ChannelHandlerContext context = getContext();
-        finishReply(stream, encoder().writeHeaders(context, stream.id(), headers, 0, true, context.newPromise()));
+        return finishReply(
+                stream, encoder().writeHeaders(context, stream.id(), headers, 0, true, context.newPromise()));
     }
 
-    private void finishReply(Http2Stream stream, ChannelFuture written) {
+    private ChannelFuture finishReply(Http2Stream stream, ChannelFuture written) {
         if (isReceiving(stream)) {
             // Tells a client that is still sending to stop.
-            written.addListener(done -> resetStream(stream, Http2Error.NO_ERROR));
+            written.addListener(done -> scheduleTask(
+                    LingeringClose.STREAM_RESET_DELAY_NANOS, () -> resetStream(stream, Http2Error.NO_ERROR)));
         }
         scheduleFlush();
+        return written;
+    }
+
+    private void scheduleTask(long delayNanos, Runnable task) {
+        client.getLoop().loop.schedule(delayNanos, () -> client.execute(task));
     }
 
     private boolean isReceiving(Http2Stream stream) {
@@ -232,11 +243,15 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
                 && !Objects.equals(stream, endingStream);
     }
 
+    /** The stream keeps its buffers until its reset is written. If the client does not even read that, all its calls end. */
     void abortStream(Http2Stream stream) {
-        if (client.channel.isWritable()) {
+        if (!stream.isResetSent()) {
             resetStream(stream, Http2Error.CANCEL);
-        } else {
-            getContext().close();
+            scheduleTask(LingeringClose.STREAM_RESET_TIMEOUT_NANOS, () -> {
+                if (stream.state() != Http2Stream.State.CLOSED) {
+                    getContext().close();
+                }
+            });
         }
     }
 
@@ -323,6 +338,14 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     @Override
     public void failCalls() {
         listCalls().forEach(StreamCall::failForShutdown);
+    }
+
+    @Override
+    public void closeIfIdle() {
+        if (connection().numActiveStreams() == 0) {
+            sendGoAway(connection().remote().lastStreamCreated());
+            client.closeAfterDelivery();
+        }
     }
 
     @Override

@@ -31,14 +31,14 @@ final class Metadata {
     static @Nullable Failure checkServer(FrontendState state, @Nullable String clientKey) {
         PolicySnapshot policy = state.backend.getPolicy();
         Failure denial = state.routingLoop.clientKeys.checkAccess(policy, clientKey, null);
-        Failure stale = clientKey == null && denial == null ? null : state.checkLease(policy, "");
+        Failure stale = clientKey == null && denial == null ? null : state.checkLease(policy.getRevision(), "");
         return stale != null ? stale : denial;
     }
 
     /** Returns null if the caller may see the model and {@code version} is empty or one of its approved digests. */
     static @Nullable Failure checkModel(FrontendState state, @Nullable String clientKey, String name, String version) {
         PolicySnapshot policy = state.backend.getPolicy();
-        Failure failure = state.checkLease(policy, name);
+        Failure failure = state.checkLease(policy.getRevision(), name);
         if (failure == null) {
             failure = state.routingLoop.clientKeys.checkAccess(policy, clientKey, name);
         }

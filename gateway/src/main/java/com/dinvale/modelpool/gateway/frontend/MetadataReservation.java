@@ -4,7 +4,7 @@ import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the {@link BufferBudget} that one stream for health or metadata holds. */
+/** The part of the {@link BufferBudget} that one stream holds for health, metadata or a failure's body. */
 final class MetadataReservation {
     /** Up to this size a call needs no reservation, so that health checks pass under any load. */
     private static final int UNRESERVED_BYTES = 256;

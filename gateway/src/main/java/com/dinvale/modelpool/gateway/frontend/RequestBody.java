@@ -24,8 +24,8 @@ final class RequestBody {
     private static final int CHUNK_BYTES = 64 << 10;
     /** Bounds what a client can reserve by announcing a body that it does not send. */
     private static final int RESERVE_AHEAD_FACTOR = 64;
-    /** While buffers are short, an upload has to deliver this much within each timeout. */
-    private static final int PROGRESS_BYTES = 512 << 10;
+    /** While buffers are short, a client has to send or read this much per timeout. */
+    static final int PROGRESS_BYTES = 512 << 10;
 
     private final ByteBufAllocator allocator;
     private Compression compression = Compression.IDENTITY;

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.http.HttpCall;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.HttpReply;
+import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -153,12 +154,14 @@ final class RestApi {
                 .thenAcceptAsync(
                         response -> {
                             String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE);
-                            writer.accept(new RestReply(
+                            RestReply reply = new RestReply(
                                     response.status().code(),
                                     contentType,
                                     List.of(),
-                                    ByteBufUtil.getBytes(response.content())));
+                                    ByteBufUtil.getBytes(response.content()));
+                            reply.chunks = response instanceof StreamedResponse streamed ? streamed.getChunks() : null;
                             response.release();
+                            writer.accept(reply);
                         },
                         client);
     }

@@ -8,24 +8,21 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.RequestTrace;
 import com.dinvale.modelpool.gateway.frontend.codec.Compression;
 import com.dinvale.modelpool.gateway.frontend.codec.JsonCodec;
+import com.dinvale.modelpool.transport.http.HalfCloseHandler;
+import com.dinvale.modelpool.transport.http.HeaderCountLimit;
 import com.dinvale.modelpool.transport.http.HttpHandler;
+import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -33,13 +30,10 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,11 +45,7 @@ import org.slf4j.LoggerFactory;
 final class RestConnection extends HttpRequestDecoder implements ClientConnection.Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(RestConnection.class);
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
-    /** Every reply starts with these bytes. */
-    private static final byte[] REPLY_PREFIX = "HTTP".getBytes(US_ASCII);
 
-    private static final long RESET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final int TCP_STATE_CLOSE = 7;
     /** Room for the longest head of a result. */
     private static final int RESULT_HEAD_BYTES = 192;
     /** A large reply is written, and encrypted, in parts of this size, one per loop iteration. */
@@ -65,6 +55,7 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     private final RestApi api;
     private final ClientConnection client;
     private final HeaderCountLimit headerLimit;
+    private final HalfCloseHandler halfClose;
     private final List<Object> parts = new ArrayList<>(2);
     private final ChannelFutureListener replyListener = this::finishReply;
     private @Nullable RestCall call;
@@ -77,30 +68,30 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     private boolean headOnly;
     private boolean continueAwaited;
     private boolean inputClosed;
-    private boolean prefixSent;
+
     private boolean metadataPending;
     private boolean active;
     private long lastActiveNanos;
 
-    RestConnection(AcceptedConnection accepted, HttpHandler endpoints) {
+    static void install(AcceptedConnection accepted, HttpHandler endpoints) {
+        RestConnection connection = new RestConnection(accepted, endpoints);
+        accepted.channel().pipeline().addLast(connection.halfClose, connection);
+    }
+
+    private RestConnection(AcceptedConnection accepted, HttpHandler endpoints) {
         HeaderCountLimit limit = new HeaderCountLimit();
-        HttpHeadersFactory headers = DefaultHttpHeadersFactory.headersFactory().withNameValidator(limit);
-        super(new HttpDecoderConfig()
-                .setMaxChunkSize(Integer.MAX_VALUE)
-                .setMaxInitialLineLength(2048)
-                .setHeadersFactory(headers)
-                .setTrailersFactory(headers));
+        super(limit.createDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE));
         headerLimit = limit;
         client = new ClientConnection(accepted, this, false);
         state = client.state;
         api = new RestApi(client, endpoints);
         lastActiveNanos = client.getNanos();
-        client.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        halfClose = new HalfCloseHandler(client.channel, client);
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws Exception {
-        if (!client.channel.isOpen()) {
+        if (client.isClosing()) {
             input.skipBytes(input.readableBytes());
             return;
         }
@@ -136,34 +127,17 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputClosed = true;
-            continueAfterInput();
+            readPipelinedRequest();
         }
     }
 
-    /**
-     * A client that has closed its socket and one that only sends no more look the same, until something is written: the
-     * first answers with a reset, which cancels its call. So the first bytes of the reply are written ahead.
-     */
     private void continueAfterInput() {
-        if (receiving || !replyPending) {
+        if (receiving) {
             client.channel.close();
-        } else if (!replyStarted && !prefixSent) {
-            prefixSent = true;
-            client.channel
-                    .writeAndFlush(Unpooled.wrappedBuffer(REPLY_PREFIX))
-                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            pollForReset();
-        }
-    }
-
-    private void pollForReset() {
-        if (!prefixSent || !client.channel.isOpen()) {
-            return;
-        }
-        if (((EpollSocketChannel) client.channel).tcpInfo().state() == TCP_STATE_CLOSE) {
-            client.channel.close();
-        } else {
-            client.getLoop().loop.schedule(RESET_POLL_NANOS, () -> client.execute(this::pollForReset));
+        } else if (!replyPending) {
+            client.closeAfterDelivery();
+        } else if (!replyStarted) {
+            halfClose.probeClient();
         }
     }
 
@@ -194,7 +168,7 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
             if (!receiving && call != null) {
                 call.finishBody();
             } else if (!receiving && !replyPending && !keepAlive) {
-                client.channel.close();
+                client.closeAfterDelivery();
             }
         }
     }
@@ -207,14 +181,11 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
                 cause instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.BAD_REQUEST,
                 "malformed HTTP request: " + cause.getMessage());
         if (!replyPending) {
-            client.channel.close();
+            client.closeAfterDelivery();
         } else if (call != null) {
             call.refuse(failure);
         } else if (!replyStarted && !metadataPending) {
-            int status = cause instanceof TooLongHttpHeaderException
-                    ? 431
-                    : cause instanceof TooLongHttpLineException ? 414 : 400;
-            writeReply(RestReplies.encodeFailure(failure, status, List.of()));
+            writeReply(RestReplies.encodeFailure(failure, HeaderCountLimit.selectStatus(cause), List.of()));
         }
     }
 
@@ -247,34 +218,69 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     }
 
     private void writeReply(RestReply reply) {
+        if (reply.chunks != null) {
+            startStreamedReply(reply, reply.chunks);
+            return;
+        }
         ByteBuf output = client.channel.alloc().ioBuffer(reply.head.length + reply.body.length + 64);
         output.writeBytes(reply.head).writeBytes(encodeLastHeaders("", reply.body.length));
         sendReply(headOnly ? output : output.writeBytes(reply.body));
     }
 
+    /** HTTP/1.0 has no chunked encoding, so its body ends with the connection. */
+    private void startStreamedReply(RestReply reply, StreamedResponse.ChunkSource chunks) {
+        keepAlive &= !http10;
+        String lastHeaders = selectConnectionHeader() + (http10 ? "\r\n" : "Transfer-Encoding: chunked\r\n\r\n");
+        ByteBuf head = Unpooled.wrappedBuffer(reply.head, lastHeaders.getBytes(US_ASCII));
+        if (headOnly) {
+            sendReply(head);
+            return;
+        }
+        replyStarted = true;
+        client.channel.write(head);
+        sendChunk(reply.body, chunks);
+    }
+
+    private void sendChunk(byte[] chunk, StreamedResponse.ChunkSource chunks) {
+        active = true;
+        ByteBuf output = http10
+                ? Unpooled.wrappedBuffer(chunk)
+                : Unpooled.wrappedBuffer(
+                        (Integer.toHexString(chunk.length) + "\r\n").getBytes(US_ASCII),
+                        chunk,
+                        "\r\n".getBytes(US_ASCII));
+        if (chunk.length == 0 || !client.channel.isActive()) {
+            sendReply(output);
+            return;
+        }
+        client.channel.writeAndFlush(output).addListener(written -> requestChunk(chunks));
+    }
+
+    private void requestChunk(StreamedResponse.ChunkSource chunks) {
+        chunks.readChunk()
+                .thenAcceptAsync(chunk -> sendChunk(chunk, chunks), client)
+                .exceptionally(error -> {
+                    client.channel.pipeline().fireExceptionCaught(error);
+                    return null;
+                });
+    }
+
     private byte[] encodeLastHeaders(String firstHeader, int bodyBytes) {
+        return (firstHeader + selectConnectionHeader() + "Content-Length: " + bodyBytes + "\r\n\r\n")
+                .getBytes(US_ASCII);
+    }
+
+    private String selectConnectionHeader() {
+        boolean hasPipelinedRequest = !receiving && actualReadableBytes() > 0;
         // A client that is refused instead of getting 100 Continue may or may not send its body.
-        keepAlive &= !client.isRetired() && !(continueAwaited && receiving);
-        String connectionHeader = !keepAlive ? "Connection: close\r\n" : http10 ? "Connection: keep-alive\r\n" : "";
-        return (firstHeader + connectionHeader + "Content-Length: " + bodyBytes + "\r\n\r\n").getBytes(US_ASCII);
+        keepAlive &= (!client.isRetired() || hasPipelinedRequest) && !(continueAwaited && receiving);
+        return !keepAlive ? "Connection: close\r\n" : http10 ? "Connection: keep-alive\r\n" : "";
     }
 
     private void sendReply(ByteBuf output) {
         replyStarted = true;
         metadataPending = false;
-        if (prefixSent) {
-            prefixSent = false;
-            output.skipBytes(REPLY_PREFIX.length);
-        }
-        if (inputClosed) {
-            // Netty 4.2.21 can wait for room in such a socket only if it writes directly after a new registration.
-            Channel channel = client.channel;
-            channel.deregister()
-                    .addListener(deregistered -> channel.eventLoop()
-                            .register(channel)
-                            .addListener(
-                                    registered -> channel.writeAndFlush(output).addListener(replyListener)));
-        } else if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
+        if (output.readableBytes() <= WRITE_BYTES || !client.channel.isActive()) {
             client.channel.writeAndFlush(output).addListener(replyListener);
         } else {
             client.channel
@@ -287,8 +293,10 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     private void finishReply(ChannelFuture written) {
         closeCalls();
         replyPending = false;
-        if (!written.isSuccess() || (!keepAlive && !receiving)) {
+        if (!written.isSuccess()) {
             client.channel.close();
+        } else if (!keepAlive && !receiving) {
+            client.closeAfterDelivery();
         } else if (!keepAlive) {
             ((DuplexChannel) client.channel).shutdownOutput();
         } else if (actualReadableBytes() > 0 || inputClosed) {
@@ -302,7 +310,11 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
 
     private void readPipelinedRequest() {
         client.setBlocked(false);
-        client.channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+        // The TLS handler would not pass an empty buffer on.
+        ChannelHandlerContext previous = client.channel.pipeline().context(halfClose);
+        if (previous != null) {
+            previous.fireChannelRead(Unpooled.EMPTY_BUFFER);
+        }
         if (inputClosed) {
             continueAfterInput();
         }
@@ -324,6 +336,17 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
     public void failCalls() {
         if (call != null) {
             call.failForShutdown();
+        }
+    }
+
+    /** A request may be in transit, so its reply is sent ahead. */
+    @Override
+    public void closeIfIdle() {
+        if (!replyPending && !receiving && actualReadableBytes() == 0) {
+            replyPending = true;
+            keepAlive = false;
+            headOnly = false;
+            writeReply(client.getLoop().restReplies.encodeFailure(state.createDrainingFailure("")));
         }
     }
 

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dinvale.modelpool.transport.http.HttpReply;
+import com.dinvale.modelpool.transport.http.StreamedResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A REST response, with its status and headers encoded once for HTTP/1.1 and HTTP/2. */
 final class RestReply {
@@ -22,6 +24,9 @@ final class RestReply {
     final byte[] head;
 
     final byte[] body;
+    /** What follows {@link #body}, if that is not the whole. Only {@code /metrics}, which HTTP/2 does not serve, has it. */
+    StreamedResponse.@Nullable ChunkSource chunks;
+
     private final AsciiString status;
     private final AsciiString[] http2Fields;
     private final Http2Headers http2Headers;

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -26,13 +27,18 @@ import org.jspecify.annotations.Nullable;
 public final class NodeEndpoints implements HttpHandler {
     private static final ProcessHandle PROCESS = ProcessHandle.current();
 
-    private final Executor scrapeExecutor = new ThreadPoolExecutor(
+    /** One thread, so that no number of scrapes takes more than one CPU. */
+    public static final Executor SCRAPE_EXECUTOR = new ThreadPoolExecutor(
             0,
             1,
             5,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("metrics").daemon().factory());
+
+    private static final int MAX_WAITING_SCRAPES = 64;
+
+    private final Semaphore scrapePermits = new Semaphore(MAX_WAITING_SCRAPES);
     private final Security security;
     private final BooleanSupplier readiness;
     private final MeterBinder meters;
@@ -53,7 +59,12 @@ public final class NodeEndpoints implements HttpHandler {
     public CompletableFuture<FullHttpResponse> handleCall(HttpCall call) {
         String path = call.uri().rawPath();
         if (path.equals("/metrics") && (security.getCredentials() == null || call.peerRole() != null)) {
-            return CompletableFuture.supplyAsync(this::scrapeMetrics, scrapeExecutor);
+            if (!scrapePermits.tryAcquire()) {
+                return CompletableFuture.completedFuture(
+                        HttpReply.createError(503, MAX_WAITING_SCRAPES + " scrapes are waiting already"));
+            }
+            return CompletableFuture.supplyAsync(this::scrapeMetrics, SCRAPE_EXECUTOR)
+                    .whenComplete((response, error) -> scrapePermits.release());
         }
         return CompletableFuture.completedFuture(
                 switch (path) {

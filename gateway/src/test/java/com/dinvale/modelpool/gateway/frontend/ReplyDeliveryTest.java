@@ -1,0 +1,124 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What happens between a result's arrival from its worker and its last byte. */
+class ReplyDeliveryTest {
+    @AutoClose
+    private final FrontendFixture fixture = new FrontendFixture();
+
+    /** Occupies every bulk codec thread until the returned future completes. */
+    private CompletableFuture<Void> blockCodecThreads() {
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        fixture.ioLoops
+                .getBulkLoops()
+                .forEach(_ -> fixture.state.codecThreads.trySubmit(new CodecThreads.TaskQueue(), false, resumed::join));
+        return resumed;
+    }
+
+    /** Applies the timeouts as if {@code delay} had passed, with the buffers of model "expand" exhausted. */
+    private void sweepAfter(Duration delay) {
+        long nowNanos = System.nanoTime() + delay.toNanos();
+        fixture.state.getAccount(fixture.getPolicy().findModel("expand")).exhaustedNanos = nowNanos;
+        fixture.state.connections.forEach(
+                connection -> CompletableFuture.runAsync(() -> connection.sweep(nowNanos), connection)
+                        .join());
+    }
+
+    @Test
+    void resultThatWaitsForItsEncodingEndsAtTheDeadline() throws IOException {
+        CompletableFuture<Void> resumed = blockCodecThreads();
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            assertThat(client.callMethod("ModelInfer", createRequest("expand", new byte[1]), "grpc-timeout", "100m")
+                            .trailers())
+                    .containsEntry("modelpool-reason", "DEADLINE");
+        } finally {
+            resumed.complete(null);
+        }
+        fixture.waitUntilIdle();
+    }
+
+    @Test
+    void readerGetsTimeForEachPartThatItHasRead() throws IOException {
+        FrontendTuning tuning = fixture.state.tuning;
+        fixture.state.tuning = new FrontendTuning(
+                tuning.sweepPeriodNanos(),
+                30 * tuning.shortageTimeoutNanos(),
+                tuning.idleTimeoutNanos(),
+                tuning.shortageTimeoutNanos(),
+                tuning.drainGraceNanos(),
+                0);
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 2 << 20, 1 << 30)) {
+            int streamId = client.sendInference(createRequest("expand", new byte[1]));
+            client.readData(streamId, 2 << 20);
+            sweepAfter(Duration.ZERO);
+            sweepAfter(Duration.ofNanos(fixture.state.tuning.shortageTimeoutNanos()));
+            assertThat(fixture.state.slowClientCount.sum()).isZero();
+            client.incrementWindow(streamId, 4 << 20);
+            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+        }
+    }
+
+    @Test
+    void unreadRepliesDoNotEndTheOtherCallsOfTheirConnection() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            int heldId = client.sendInference(createRequest("hold", new byte[1]));
+            AtomicInteger replyCount = new AtomicInteger();
+            fixture.frontend.setCallListeners(List.of(_ -> replyCount.incrementAndGet()));
+            for (int count = 0; count < 10; count++) {
+                client.sendInference(createRequest("expand", new byte[1]));
+            }
+            fixture.waitUntil(
+                    "ten replies",
+                    () -> replyCount.get() == 10
+                            && fixture.state.connections.stream()
+                                    .noneMatch(connection -> connection.channel.isWritable()));
+            sweepAfter(Duration.ZERO);
+            sweepAfter(Duration.ofHours(1));
+            fixture.releaseHeldCalls();
+            assertThat(client.readResponse(heldId).trailers()).containsEntry("grpc-status", "0");
+        }
+    }
+
+    @Test
+    void failureKeepsItsMessageOnABusyConnection() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1 << 30, 1)) {
+            client.readData(client.sendInference(createRequest("expand", new byte[1])), 1 << 16);
+            int streamId = client.sendBody("/v2/models/QUOTA_EXCEEDED/infer", RestProtocolTest.BODY.getBytes(UTF_8));
+            client.readData(streamId, 0);
+            client.incrementWindow(0, 1 << 30);
+            assertThat(client.readResponse(streamId).data().toString(UTF_8)).contains("QUOTA_EXCEEDED");
+        }
+    }
+
+    @Test
+    void unknownModelIsCounted() {
+        assertThat(fixture.postJson("absent", RestProtocolTest.BODY).statusCode())
+                .isEqualTo(404);
+        assertThat(fixture.state.invalidRequestCount.sum()).isEqualTo(1);
+    }
+
+    @Test
+    void refusalOfADuplicateIsNotRepeatedForFirstAttempts() throws IOException {
+        fixture.overQuota = true;
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            assertThat(client.callMethod("ModelInfer", createRequest("echo", new byte[1]), "modelpool-duplicate", "1")
+                            .trailers())
+                    .containsEntry("modelpool-reason", "QUOTA_EXCEEDED");
+        }
+        UploadPermits permits = fixture.state.getAccount(fixture.getPolicy().findModel("echo")).uploadPermits;
+        assertThat(fixture.loop.callAndWait(() -> Optional.ofNullable(permits.findRecentRefusal(System.nanoTime()))))
+                .isEmpty();
+    }
+}
