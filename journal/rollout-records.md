@@ -26,7 +26,7 @@ never sees a new replica without the routing that limits it.
 | An unloaded model first loads its proven version | A trial needs something to repeat requests on |
 | A verdict waits for the attempts that had begun when it was due | With a deadline of 10 s, a version would be proven before its first timeout |
 | A timeout counts only if the worker reports it promptly | A paused worker says nothing about the version, and a halt is permanent |
-| Nothing is proven while no gateway reaches the leader | The model would look idle |
+| A quiet model proves nothing while a gateway does not reach the leader | It may only look idle |
 | A version that halts in `rolling` serves until it is replaced | It has passed its trial and holds a part of the reserve. What it fails or rejects is repeated on the proven one |
 | An undo is marked by the change's summary | It is in the same log entry, and the command of 0.3.0 sends it too |
 | An undo never halts | Its only fallback would be the version that the operator has just rejected |

@@ -90,7 +90,7 @@ public final class LeaderCore implements AutoCloseable {
                             id, ControllerMessage.newBuilder().setTracker(reply).build()));
         } else {
             gatewayIds.add(id);
-            planner.getRollouts().setGatewayConnected(true);
+
             List<ModelRouting> routings = planner.getRollouts().listRoutings();
             if (!routings.isEmpty()) {
                 host.sendMessage(id, createRoutingMessage(routings).build());
@@ -107,6 +107,8 @@ public final class LeaderCore implements AutoCloseable {
     public void onMessage(String nodeId, NodeMessage message) {
         if (message.hasDemandReport()) {
             planner.onDemandReport(nodeId, message.getDemandReport());
+        } else if (gatewayIds.contains(nodeId)) {
+            planner.getRollouts().recordGatewayMessage(nodeId);
         } else {
             planner.getWorkers().applyMessage(nodeId, message);
         }
@@ -117,7 +119,7 @@ public final class LeaderCore implements AutoCloseable {
 
     public void onSessionClosed(String nodeId) {
         gatewayIds.remove(nodeId);
-        planner.getRollouts().setGatewayConnected(!gatewayIds.isEmpty());
+
         tracker.removeWorker(nodeId);
         planner.getWorkers().disconnectWorker(nodeId);
     }

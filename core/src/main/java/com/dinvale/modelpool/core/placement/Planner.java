@@ -117,6 +117,7 @@ public final class Planner {
     public void onDemandReport(String gatewayId, DemandReport report) {
         report.getModelsList().forEach(demand -> models.applyDemand(gatewayId, demand, report.getIntervalNanos()));
         workers.applyGatewayReport(gatewayId, report);
+        rollouts.recordGatewayMessage(gatewayId);
     }
 
     /** Loads a replica of the model unless it has one, as a waiting request would. */
@@ -158,6 +159,7 @@ public final class Planner {
             return;
         }
         writer.startRound();
+        rollouts.checkGateways();
         List<ModelState> dueModels = selectDueModels();
         for (ModelState model : dueModels) {
             rollouts.updateRollout(model);

@@ -163,7 +163,9 @@ public final class RolloutRecords {
         // After a revocation of all that served, there is nothing beside which a trial could run.
         boolean trial = !fallback.equals(NO_VERSION) && !serving.isEmpty() && !serving.contains(version);
         RolloutRecord.Builder next = retainProven(before, undone.negate())
-                .setActive(createProgress(version, trial ? Stage.UNCHECKED : Stage.ROLLING))
+                .setActive(createProgress(version, trial ? Stage.UNCHECKED : Stage.ROLLING).toBuilder()
+                        .setResultRequired(before.getCanary().getResultRequired()
+                                && version.equals(before.getCanary().getVersion())))
                 .setUndone(undo)
                 .setPreviousHalted(
                         sameDigest

@@ -15,12 +15,20 @@ final class Slot<P> {
     @Nullable
     Occupant<P> occupant;
 
+    /** The worker has no shared slot, so another version of the owner's model may use this one while it is idle. */
+    boolean lendable;
+
     Slot(int index) {
         this.index = index;
     }
 
     boolean isUsableBy(SlotReplica<P> replica, boolean includeShared) {
-        return owner == replica || (owner == null && includeShared);
+        return owner == replica
+                || (includeShared
+                        && (owner == null
+                                || (lendable
+                                        && replica.getExclusiveSlotCount() == 0
+                                        && owner.model.equals(replica.model))));
     }
 
     long getFreeInNanos(long nowNanos) {

@@ -57,7 +57,8 @@ final class SlotOrder<P> {
         }
         return occupant.replica() != replica
                 && (slot.owner == replica
-                        || (precedesBy(replica, occupant.replica(), limits.quantumNanos())
+                        || (slot.owner == null
+                                && precedesBy(replica, occupant.replica(), limits.quantumNanos())
                                 && (getPriorityRank(replica) < getPriorityRank(occupant.replica())
                                         || !isAboutToFinish(occupant))));
     }

@@ -27,7 +27,12 @@ final class SlotTable<P> {
     }
 
     int countUsableSlots(SlotReplica<P> replica) {
-        return sharedCount + replica.getExclusiveSlotCount();
+        int count = sharedCount + replica.getExclusiveSlotCount();
+        return count > 0
+                ? count
+                : (int) slots.stream()
+                        .filter(slot -> slot.isUsableBy(replica, true))
+                        .count();
     }
 
     /** Returns how many slots that are not its own run attempts of {@code replica}. */
@@ -64,6 +69,7 @@ final class SlotTable<P> {
             replica.exclusiveSlots.set(slot.index);
             sharedCount--;
         }
+        slots.forEach(slot -> slot.lendable = sharedCount == 0);
     }
 
     private Slot<P> selectSlotToClaim() {

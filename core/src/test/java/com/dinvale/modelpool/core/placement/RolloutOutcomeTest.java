@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A version is judged by the outcome of every attempt, through production routers. */
 class RolloutOutcomeTest {
@@ -91,20 +92,21 @@ class RolloutOutcomeTest {
         assertThat(fixture.getRollout().reason()).contains("has yet to give a result");
     }
 
-    @Test
-    void leaderWithoutGatewaysProvesNothing() {
-        fixture.startModel(4, 3, 2, 20);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void modelThatOnlyLooksIdleToTheLeaderProvesNothing(int silentGatewayCount) {
+        fixture.startModel(4, 3, 2, 0);
         fixture.behaviorsByDigest.put("b", Behavior.FAILING);
         fixture.startRollout("b");
 
-        pool.gateways.forEach(gateway -> {
+        pool.gateways.subList(0, silentGatewayCount).forEach(gateway -> {
             gateway.leaderUnreachable = true;
-            pool.leader.onSessionClosed(gateway.id);
+            pool.scheduler.scheduleRepeating(50_000_000, () -> gateway.sendRequest(MODEL, _ -> {}));
         });
         pool.advanceSeconds(30);
 
         assertThat(fixture.getRollout().phase()).isEqualTo("canary");
-        assertThat(fixture.getRollout().reason()).contains("no gateway reports");
+        assertThat(fixture.getRollout().reason()).contains("a gateway does not report");
     }
 
     @Test
@@ -117,5 +119,34 @@ class RolloutOutcomeTest {
         fixture.waitForPhase("complete");
 
         assertThat(pool.describeModel(MODEL).serviceTime()).isNull();
+    }
+
+    @Test
+    void canaryIsJudgedWhereEverySlotIsExclusive() {
+        fixture.startModel(2, 3, 2, 20);
+        pool.updateModel(MODEL, model -> model.setReserveSlots(4));
+        pool.advanceSeconds(1);
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+
+        fixture.startRollout("b");
+
+        assertThat(fixture.collectReplies(10)).allMatch(Reply::isSuccess);
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, halted", "0, canary"})
+    void promotedCanaryThatHasOnlyFailedIsNotProven(double rate, String expectedPhase) {
+        fixture.startModel(3, 3, 1, rate);
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+        fixture.holdCanary("b", 0);
+        pool.advanceSeconds(5);
+        pool.gateways.getFirst().sendRequest(MODEL, "b", _ -> {});
+        pool.advanceSeconds(20);
+
+        fixture.startRollout("b");
+
+        assertThat(fixture.collectReplies(30)).allMatch(Reply::isSuccess);
+        assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
     }
 }

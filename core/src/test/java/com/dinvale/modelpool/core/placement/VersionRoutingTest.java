@@ -174,4 +174,19 @@ class VersionRoutingTest {
                 .isNotEmpty()
                 .allMatch(reply -> reply.isSuccess() && reply.latencyNanos() < RolloutFixture.DEADLINE_NANOS);
     }
+
+    @Test
+    void heldCanaryIsNoAlternativeToTheOnlyServingReplica() {
+        fixture.startModel(2, 1, 1, 5);
+        fixture.holdCanary("b", 0);
+        fixture.editModel("apply", model -> model.setMaxReplicas(1).setDeadlineNanos(10_000_000_000L));
+        pool.advanceSeconds(15);
+        assertThat(pool.countReady(MODEL, "b")).isEqualTo(1);
+
+        fixture.behaviorsByDigest.put(FIRST, SimulatedWorker.Behavior.FAILING);
+
+        assertThat(fixture.collectReplies(5))
+                .anyMatch(reply -> reply.status().equals("MODEL_FAILED"))
+                .noneMatch(reply -> reply.digest().equals("b") || reply.status().equals("NO_CAPACITY"));
+    }
 }

@@ -77,9 +77,9 @@ final class Evaluation {
         return resultCount + errorCount + clientErrorCount;
     }
 
-    /** Returns whether attempts have failed, and none has given a result. */
-    boolean hasOnlyErrors() {
-        return resultCount == 0 && errorCount > 0;
+    /** Returns whether attempts have failed, here or by {@code failedEarlier}, and none has given a result. */
+    boolean isResultRequired(boolean failedEarlier) {
+        return resultCount == 0 && (failedEarlier || errorCount > 0);
     }
 
     /** Returns why the version must halt at once, or null. {@code baseline} is the error ratio of the proven version. */

@@ -54,7 +54,7 @@ public final class Rollout {
      * @param loading pinned replicas of the new version are not ready yet
      * @param idle the model gets no requests
      * @param unloadable the version that should serve has no ready replica, and cannot get one
-     * @param unreported no gateway reaches this leader, so it would not learn of errors
+     * @param unreported a gateway may be serving without reporting its outcomes to this leader
      */
     record Observation(
             Map<ReplicaVersion, Integer> readyCounts,
@@ -196,17 +196,17 @@ public final class Rollout {
         if (stage == Stage.UNCHECKED && isSignatureChecked(replicas)) {
             getProgress(next).setStage(Stage.TRIAL);
         }
-        boolean soaking =
-                !held && !replicas.unreported() && (stage == Stage.TRIAL ? ready : stage == Stage.ROLLING && finished);
+        // The other gateways' requests may be evidence enough.
+        boolean uninformed = replicas.unreported() && evaluation.countRequests() < ROLLOUT.sufficientRequestCount();
+        boolean soaking = !held && !uninformed && (stage == Stage.TRIAL ? ready : stage == Stage.ROLLING && finished);
         if (!soaking || stage != soakStage) {
             soakStage = stage;
             soakStartNanos = null;
             evaluation.restartVerdict();
         }
-        if (!held && evaluation.hasOnlyErrors()) {
-            getProgress(next).setResultRequired(true);
-        }
-        waitReason = replicas.unreported() ? "no gateway reports to the leader" : "";
+        getProgress(next)
+                .setResultRequired(evaluation.isResultRequired(getProgress().getResultRequired()));
+        waitReason = uninformed ? "a gateway does not report to the leader; see 'modelpool gateways'" : "";
         return soaking ? proposeNextStage(next, replicas, policy, nowNanos) : next.build();
     }
 
@@ -225,7 +225,7 @@ public final class Rollout {
         return switch (verdict.kind()) {
             case FAILED -> recordHalt(next, verdict.reason());
             case PASSED -> {
-                getProgress(next).setStage(Stage.ROLLING).clearResultRequired();
+                getProgress(next).setStage(Stage.ROLLING);
                 yield isOnTrial() ? next.build() : recordProven(next.clearFallback(), policy, Stage.COMPLETE);
             }
             case PENDING -> {

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement.state;
 
+import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -9,6 +10,7 @@ import com.dinvale.modelpool.core.rollout.InitialRecord;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,8 @@ public final class RolloutTracker {
     private final Map<String, RolloutProposal> proposals = new LinkedHashMap<>();
     private final Map<String, ModelRouting> changedRoutings = new LinkedHashMap<>();
     private RolloutLedger ledger = RolloutLedger.EMPTY;
-    private boolean gatewayConnected;
+    private final Map<String, Long> messageNanosByGateway = new HashMap<>();
+    private boolean unreported;
     private long lastSequence;
 
     public RolloutTracker(ClusterState state, StateWriter writer, EventLog events, long term) {
@@ -37,8 +40,21 @@ public final class RolloutTracker {
         assignments = writer.getAssignments();
     }
 
-    public void setGatewayConnected(boolean connected) {
-        gatewayConnected = connected;
+    /** Receives every message of a gateway, heartbeats included. */
+    public void recordGatewayMessage(String gatewayId) {
+        messageNanosByGateway.put(gatewayId, state.getNanos());
+    }
+
+    /** Finds out, once in each round, whether a gateway may be serving without reporting to this leader. */
+    public void checkGateways() {
+        messageNanosByGateway
+                .values()
+                .removeIf(nanos -> state.getNanos() - nanos >= PlacementThresholds.LIVENESS.suspectNanos());
+        List<GatewayMember> gateways = state.getPolicy().getPolicy().getGatewaysList();
+        // The share of a gateway is suspended only if it drains, or its peers do not hear it either.
+        unreported = gateways.stream()
+                .anyMatch(gateway -> messageNanosByGateway.isEmpty()
+                        || (!gateway.getQuotaSuspended() && !messageNanosByGateway.containsKey(gateway.getId())));
     }
 
     /** Takes the committed records, which belong to the policy that the state has. */
@@ -133,7 +149,7 @@ public final class RolloutTracker {
                                 && Stream.of(Purpose.RESERVE, Purpose.DEMAND)
                                         .anyMatch(purpose ->
                                                 parent.getPendingCause(purpose) == PendingCause.NO_CAPACITY)));
-        boolean unreported = !gatewayConnected && state.getPolicy().getGatewayCount() > 0;
+
         return new Rollout.Observation(
                 readyCounts,
                 soakNanos,
