@@ -87,7 +87,7 @@ public final class RolloutCommand {
     }
 
     /** Ends a held canary. A repetition succeeds without a change, and waits for the acknowledgement again. */
-    private abstract static class CanaryCommand extends EditCommand {
+    abstract static class CanaryCommand extends EditCommand {
         @Parameters(paramLabel = "MODEL")
         String name = "";
 
