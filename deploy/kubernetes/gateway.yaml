@@ -46,7 +46,10 @@ spec:
             - {name: data, mountPath: /var/lib/modelpool}
       volumes:
         - {name: tls, secret: {secretName: gateway-tls}}
-        - {name: data, emptyDir: {}}
+  # Holds the policy, by which a gateway notices that the controllers have lost changes.
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 # Gives each pod a DNS name, also before it is ready.
 apiVersion: v1

@@ -58,6 +58,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
+private String workerAddress = HOST + ":1";
     private NodeRole role = NodeRole.GATEWAY;
     /** The revision that a peer gives each gateway right after its hello. */
     private volatile long relayedRevision;
@@ -165,6 +166,17 @@ class NodeSessionsTest {
     }
 
     @Test
+    void refusesAWorkerWhoseAddressNoGatewayCouldDial() throws Exception {
+        role = NodeRole.WORKER;
+        workerAddress = "[]:1";
+
+        Node worker = new Node("blank", 1, "", 0);
+
+        waitUntil(() -> worker.closed || worker.revision > 0);
+        assertThat(worker.refusal).contains("[]:1", "--advertise-host");
+    }
+
+    @Test
     void newSessionOfTheSameProcessReplacesTheOldOne() throws Exception {
         Node first = new Node("node", 1, "", 0);
         waitUntil(() -> first.revision > 0);
@@ -227,7 +239,7 @@ class NodeSessionsTest {
                     .setIncarnation(incarnation)
                     .setClusterId(clusterId);
             hello = (role == NodeRole.WORKER
-                            ? builder.setWorker(WorkerSpec.newBuilder().setLinkAddress(HOST + ":1"))
+                            ? builder.setWorker(WorkerSpec.newBuilder().setLinkAddress(workerAddress))
                             : builder.setGateway(GatewaySpec.getDefaultInstance()))
                     .build();
             dialController();

@@ -1,0 +1,104 @@
+package com.dinvale.modelpool.core.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.FenceProbe;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The only gateway is silent, and may be renewing its own lease behind a partition. Another process reports under its id. */
+class DuplicateGatewayIdTest implements PolicyLog {
+    private static final long SECOND = 1_000_000_000;
+    private static final long REVOKING_REVISION = 5;
+
+    private final VirtualScheduler clock = new VirtualScheduler();
+    private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
+    private final LeaseAuthority authority =
+            new LeaseAuthority(this, clock, (_, reply) -> lastProbe = reply.hasProbe() ? reply.getProbe() : lastProbe);
+    private Policy policy = Policy.newBuilder()
+            .setRevision(REVOKING_REVISION)
+            .addGateways(GatewayMember.newBuilder().setId("gateway").setLinkAddress("first:1").setStorageId(1))
+            .build();
+    private long fencedRevision;
+
+    private void runProcess(String linkAddress, long storageId) {
+        clock.scheduleRepeating(SECOND / 10, () -> authority.onReport("gateway", LeaseRequestMessage.newBuilder()
+                .setIncarnation(2)
+                .setLinkAddress(linkAddress)
+                .setStorageId(storageId)
+                .setAppliedRevision(policy.getRevision())
+                .setProbe(lastProbe)
+                .build()));
+        clock.advanceBy(60 * SECOND);
+    }
+
+    @Test
+    void processWithAnotherAddressAndDiskCountsOnlyAfterAForcedRemoval() {
+        runProcess("second:1", 2);
+        assertThat(fencedRevision).isZero();
+
+        updatePolicy("", authority.createForcedRemoval("gateway"), _ -> {});
+        assertThat(policy.getGatewaysList()).noneMatch(GatewayMember::getDeclaredStopped);
+        clock.advanceBy(SECOND);
+
+        assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
+    }
+
+    @Test
+    void processThatMovedWithItsDiskCounts() {
+        runProcess("second:1", 1);
+
+        assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "fenced beside a process")
+    void processThatAdvertisesTheSameAddressFromAnotherMachineDoesNotCount() {
+        runProcess("first:1", 2);
+
+        assertThat(fencedRevision).as("fenced beside a process that may still serve").isZero();
+    }
+
+    @Override
+    public long getTerm() {
+        return 1;
+    }
+
+    @Override
+    public Policy getPolicy() {
+        return policy;
+    }
+
+    @Override
+    public long getLastRevokingRevision() {
+        return REVOKING_REVISION;
+    }
+
+    @Override
+    public long getFencedRevision() {
+        return fencedRevision;
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Boolean> callback) {
+        callback.accept(true);
+    }
+
+    @Override
+    public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
+        policy = change.apply(policy).toBuilder().setRevision(policy.getRevision() + 1).build();
+        callback.accept(true);
+    }
+
+    @Override
+    public void commitFencedRevision(long revision, Consumer<Boolean> callback) {
+        fencedRevision = revision;
+        callback.accept(true);
+    }
+}

@@ -1,0 +1,160 @@
+package com.dinvale.modelpool.core.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.PeerMessage;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.VirtualScheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which policies and confirmations gateway {@code a} of three accepts. */
+class GatewayCoordinatorTest implements GatewayCoordinator.Host {
+    private static final long SECOND = 1_000_000_000;
+    private static final long INCARNATION = 11;
+    private static final Policy COMMON = createSuccessor(
+            Policy.newBuilder()
+                    .setClusterId("cluster")
+                    .addAllGateways(Stream.of("a", "b", "c")
+                            .map(id -> GatewayMember.newBuilder().setId(id).setLinkAddress(id + ":1").setStorageId(1).build())
+                            .toList())
+                    .build(),
+            1);
+
+    private final VirtualScheduler clock = new VirtualScheduler();
+    private final Queue<Runnable> pendingWrites = new ArrayDeque<>();
+    private LeaseRequestMessage lastReport = LeaseRequestMessage.getDefaultInstance();
+    private long lastClockNanos;
+    private long sequence;
+
+    private static Policy createSuccessor(Policy policy, long segmentId) {
+        return PolicyLineage.extendLineage(policy.toBuilder().setRevision(policy.getRevision() + 1), segmentId, false).build();
+    }
+
+    private GatewayCoordinator startGateway(Policy stored) {
+        return new GatewayCoordinator("a", "a:1", INCARNATION, new StoredPolicy(1, stored, false), clock, this);
+    }
+
+    private static void sendFromLeader(GatewayCoordinator gateway, Policy policy) {
+        gateway.onLeaderMessage(ControllerMessage.newBuilder().setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy)).build());
+    }
+
+    /** Returns a gateway that has applied {@code policy}, and lacks only a confirmation to serve. */
+    private GatewayCoordinator startWithPolicy(Policy policy) {
+        GatewayCoordinator gateway = startGateway(Policy.getDefaultInstance());
+        sendFromLeader(gateway, policy);
+        clock.advanceBy(3 * SECOND);
+        return gateway;
+    }
+
+    private PeerMessage.Builder createConfirmation(Policy policy) {
+        return PeerMessage.newBuilder()
+                .setGatewayId("b")
+                .setLinkAddress("b:1")
+                .setClusterId(policy.getClusterId())
+                .setIncarnation(12)
+                .setSequence(++sequence)
+                .setEchoIncarnation(INCARNATION)
+                .setEchoNanos(lastClockNanos)
+                .setAppliedRevision(policy.getRevision())
+                .setSegmentId(PolicyLineage.getVersion(policy).getSegmentId())
+                .setCaughtUp(true)
+                .setHasLease(true)
+                .setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, b:1, 2, true", "b, moved:1, 1, true", "b, copy:1, 2, false", "scratch, copy:1, 2, false"})
+    void onlyAListedProcessRelaysAPolicyOrConfirmsALease(String id, String address, long storageId, boolean expected) {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        Policy next = createSuccessor(COMMON, 2);
+
+        gateway.onPeerMessage(createConfirmation(next).setGatewayId(id).setLinkAddress(address).setStorageId(storageId).build());
+
+        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(expected ? next : COMMON);
+        assertThat(gateway.hasLease()).isEqualTo(expected);
+    }
+
+    @Test
+    void peerOfAnotherHistoryNeitherConfirmsNorRelays() {
+        Policy own = createSuccessor(COMMON, 1);
+        Policy reused = createSuccessor(COMMON, 2);
+        GatewayCoordinator gateway = startWithPolicy(own);
+
+        gateway.onPeerMessage(createConfirmation(reused).build());
+        gateway.onPeerMessage(createConfirmation(createSuccessor(reused, 2)).build());
+
+        assertThat(gateway.hasLease()).isFalse();
+        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(own);
+    }
+
+    @Test
+    void confirmationCountsOnceItsRevisionIsApplied() {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        Policy next = createSuccessor(COMMON, 1);
+        gateway.onPeerMessage(createConfirmation(next).clearPolicyUpdate().build());
+        assertThat(gateway.hasLease()).isFalse();
+
+        sendFromLeader(gateway, next);
+
+        assertThat(gateway.hasLease()).isTrue();
+    }
+
+    @Test
+    void restartedGatewayRefusesAnOlderOrDivergedPolicyButJoinsAnotherCluster() {
+        Policy stored = createSuccessor(COMMON, 1);
+        GatewayCoordinator gateway = startGateway(stored);
+
+        sendFromLeader(gateway, COMMON);
+        sendFromLeader(gateway, createSuccessor(createSuccessor(COMMON, 2), 2));
+        assertThat(gateway.getPolicy().getRevision()).isZero();
+        assertThat(gateway.getNewestPolicy()).isEqualTo(stored);
+
+        sendFromLeader(gateway, COMMON.toBuilder().setClusterId("other").build());
+        assertThat(gateway.getPolicy().getPolicy().getClusterId()).isEqualTo("other");
+    }
+
+    @Test
+    void revisionIsAppliedAtOnceAndConfirmedOnceItIsStored() {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        gateway.onLeaderConnected();
+        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(COMMON);
+        assertThat(lastReport.getAppliedRevision()).isZero();
+
+        pendingWrites.remove().run();
+
+        assertThat(lastReport.getAppliedRevision()).isEqualTo(COMMON.getRevision());
+    }
+
+    @Override
+    public void sendToLeader(LeaseRequestMessage message) {
+        lastReport = message;
+    }
+
+    @Override
+    public void sendToPeer(String gatewayId, PeerMessage message) {
+        lastClockNanos = message.getClockNanos();
+    }
+
+    @Override
+    public void onPolicy(PolicySnapshot policy) {}
+
+    @Override
+    public void onWorkerDirectory(WorkerDirectory changes) {}
+
+    @Override
+    public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+        pendingWrites.add(onStored);
+    }
+}

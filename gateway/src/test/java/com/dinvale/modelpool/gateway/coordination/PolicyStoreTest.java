@@ -1,0 +1,86 @@
+package com.dinvale.modelpool.gateway.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.core.lease.StoredPolicy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PolicyStoreTest {
+    private static final Policy FIRST = Policy.newBuilder().setRevision(1).build();
+    private static final Policy SECOND = Policy.newBuilder().setRevision(2).build();
+
+    @TempDir
+    Path directory;
+
+    /** Stores {@code policy} as one incarnation, and returns what that found at its start. */
+    private static StoredPolicy storePolicy(Path storeDirectory, Policy policy, boolean resumable) {
+        try (PolicyStore store = new PolicyStore(storeDirectory)) {
+            CompletableFuture<Void> stored = new CompletableFuture<>();
+            store.storePolicy(policy, resumable, () -> stored.complete(null));
+            stored.orTimeout(60, TimeUnit.SECONDS).join();
+            return store.getInitialPolicy();
+        }
+    }
+
+    private static StoredPolicy readPolicy(Path storeDirectory) {
+        try (PolicyStore store = new PolicyStore(storeDirectory)) {
+            return store.getInitialPolicy();
+        }
+    }
+
+    @Test
+    void restartFindsThePolicyAndTheStorageId() {
+        long storageId = storePolicy(directory, FIRST, false).storageId();
+
+        assertThat(storePolicy(directory, SECOND, true)).isEqualTo(new StoredPolicy(storageId, FIRST, false));
+        assertThat(readPolicy(directory)).isEqualTo(new StoredPolicy(storageId, SECOND, true));
+    }
+
+    @Test
+    void copyHasAnotherStorageIdAndIsNotResumable(@TempDir Path copy) throws IOException {
+        long storageId = storePolicy(directory, FIRST, true).storageId();
+        for (String name : List.of("lock", "policy", "resumable")) {
+            Files.copy(directory.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+
+        StoredPolicy copied = readPolicy(copy);
+
+        assertThat(copied.policy()).isEqualTo(FIRST);
+        assertThat(copied.resumable()).isFalse();
+        assertThat(copied.storageId()).isNotEqualTo(storageId);
+    }
+
+    @Test
+    void failedWriteIsConfirmedOnceTheEarlierPolicyIsNotResumable() throws IOException {
+        long storageId = storePolicy(directory, FIRST, true).storageId();
+        Files.createDirectory(directory.resolve("partial.tmp"));
+
+        storePolicy(directory, SECOND, true);
+
+        assertThat(readPolicy(directory)).isEqualTo(new StoredPolicy(storageId, FIRST, false));
+    }
+
+    @Test
+    void damagedPolicyCountsAsAnEmptyDisk() throws IOException {
+        long storageId = storePolicy(directory, FIRST, true).storageId();
+        Files.writeString(directory.resolve("policy"), "damaged");
+
+        assertThat(readPolicy(directory)).isEqualTo(StoredPolicy.createEmpty(storageId));
+    }
+
+    @Test
+    void unusableDirectoryBlocksNoConfirmation() throws IOException {
+        Path unusable = Files.createFile(directory.resolve("file")).resolve("data");
+
+        assertThat(storePolicy(unusable, FIRST, true)).isEqualTo(StoredPolicy.createEmpty(0));
+    }
+}

@@ -1,0 +1,216 @@
+package com.dinvale.modelpool.simulator;
+
+import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
+import static com.dinvale.modelpool.simulator.Environment.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gateways restart, leave and are replaced. The world checks after every event that none holds a lease below a fence. */
+class GatewayMembershipTest {
+    private static final String MODEL = "model";
+
+    private final World world = new World(1, PlantedBug.NONE, null);
+    private final Operator operator = new Operator(world);
+
+    private void startPool(int gatewayCount) {
+        world.startGateways(gatewayCount, MILLISECOND);
+        operator.applyPool(List.of(operator.createModel(MODEL, 100, 25).build()));
+        world.time.advanceBy(SECOND);
+    }
+
+    private boolean revokeWithin(long timeoutNanos) {
+        List<Long> revisions = new ArrayList<>();
+        operator.revokeDigests(MODEL, revisions::add);
+        world.time.advanceBy(timeoutNanos);
+        return !revisions.isEmpty();
+    }
+
+    private void changeBlocks(List<? extends Node> side, List<? extends Node> others, int change) {
+        side.forEach(node -> others.forEach(other -> {
+            world.network.changeBlock(node, other, change);
+            world.network.changeBlock(other, node, change);
+        }));
+    }
+
+    private void forceRemovals(List<GatewayNode> gateways) {
+        gateways.forEach(gateway -> Objects.requireNonNull(world.log.getLeader()).forceRemoval(gateway.id));
+        world.time.advanceBy(100 * MILLISECOND);
+    }
+
+    private void restartWithoutControllers(List<GatewayNode> gateways) {
+        world.controllers.forEach(Node::killProcess);
+        gateways.forEach(Node::killProcess);
+        world.time.advanceBy(10 * SECOND);
+        gateways.forEach(Node::startProcess);
+        world.time.advanceBy(3 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void gatewaysThatRestartDuringTheirForcedRemovalAreWaitedFor(int removedCount) {
+        startPool(3);
+        List<GatewayNode> removed = world.gateways.subList(0, removedCount);
+        List<GatewayNode> others = world.gateways.subList(removedCount, 3);
+        changeBlocks(world.gateways, world.controllers, 1);
+        removed.forEach(Node::killProcess);
+        world.time.advanceBy(6 * SECOND);
+        forceRemovals(removed);
+        removed.forEach(Node::startProcess);
+        world.time.advanceBy(3 * SECOND);
+        assertThat(removed).allMatch(GatewayNode::hasLease);
+
+        changeBlocks(removed, others, 1);
+        changeBlocks(others, world.controllers, -1);
+
+        assertThat(revokeWithin(3 * SECOND)).isFalse();
+        assertThat(revokeWithin(20 * SECOND)).isEqualTo(removedCount == 1);
+        removed.forEach(Node::killProcess);
+        forceRemovals(removed);
+        assertThat(revokeWithin(SECOND)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void allButOneGatewayResumeFromTheirDisksWithoutControllers(int gatewayCount) {
+        startPool(gatewayCount);
+
+        restartWithoutControllers(world.gateways.subList(1, gatewayCount));
+
+        assertThat(world.gateways).allMatch(GatewayNode::hasLease);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyWitnessOfARevocationResumesUnlessItsDiskIsACopy(boolean copied) {
+        startPool(2);
+        GatewayNode witness = world.gateways.getFirst();
+        Policy backup = witness.getStoredPolicy();
+        changeBlocks(List.of(world.gateways.getLast()), world.nodes, 1);
+        assertThat(revokeWithin(5 * SECOND)).isTrue();
+        witness.killProcess();
+        if (copied) {
+            witness.replaceDisk(backup);
+        }
+        changeBlocks(List.of(world.gateways.getLast()), List.of(witness), -1);
+
+        restartWithoutControllers(List.of(witness));
+
+        assertThat(world.gateways).allMatch(gateway -> gateway.hasLease() != copied);
+    }
+
+    @Test
+    void gatewaysThatWereAllRemovedByForceDoNotResume() {
+        startPool(2);
+        List<GatewayNode> removed = List.copyOf(world.gateways);
+        removed.forEach(Node::killProcess);
+        world.time.advanceBy(6 * SECOND);
+        forceRemovals(removed);
+        assertThat(revokeWithin(SECOND)).isTrue();
+
+        restartWithoutControllers(removed);
+
+        assertThat(removed).noneMatch(GatewayNode::hasLease);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-gateway-restart-without-controllers.md", message = "gateways that serve")
+    void gatewaysServeAfterAllHaveRestartedWithoutControllers() {
+        startPool(2);
+
+        restartWithoutControllers(world.gateways);
+
+        assertThat(world.gateways).as("gateways that serve").allMatch(GatewayNode::hasLease);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void rollingReplacementNeedsNoForcedRemoval(int gatewayCount) {
+        startPool(gatewayCount);
+
+        for (GatewayNode replaced : List.copyOf(world.gateways)) {
+            replaced.terminateProcess();
+            world.time.advanceBy(500 * MILLISECOND);
+            assertThat(replaced.getProcess()).isNull();
+            GatewayNode successor = world.addGateway();
+            successor.startProcess();
+            world.time.advanceBy(2 * SECOND);
+            assertThat(successor.hasLease()).isTrue();
+        }
+
+        assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
+    }
+
+    @Test
+    void gatewaysThatExitTogetherLeaveTheirSharesAndVotes() {
+        startPool(5);
+
+        world.gateways.subList(1, 5).forEach(GatewayNode::terminateProcess);
+        world.time.advanceBy(500 * MILLISECOND);
+
+        assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1);
+        assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
+    }
+
+    @Test
+    void newGatewaysServeAfterMostOthersHaveCrashed() {
+        startPool(3);
+        List<GatewayNode> crashed = List.copyOf(world.gateways.subList(1, 3));
+        crashed.forEach(Node::killProcess);
+        List<Boolean> decisions = new ArrayList<>();
+
+        for (int count = 0; count < 3; count++) {
+            GatewayNode added = world.addGateway();
+            added.startProcess();
+            world.time.advanceBy(5 * SECOND);
+            added.requestToken(MODEL, decisions::add);
+        }
+
+        assertThat(revokeWithin(10 * SECOND)).isFalse();
+        assertThat(decisions).containsExactly(true, true, true);
+        forceRemovals(crashed);
+        assertThat(revokeWithin(SECOND)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-changes-need-half-of-the-gateways.md", message = "acknowledged")
+    void changeIsAcknowledgedAfterMostGatewaysHaveCrashed() {
+        startPool(3);
+        world.gateways.subList(1, 3).forEach(Node::killProcess);
+
+        assertThat(revokeWithin(120 * SECOND)).as("acknowledged").isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"model", "digest", "limit"})
+    void additionIsAcknowledgedOnlyOnceNoGatewayWouldCallItInvalid(String addition) {
+        startPool(3);
+        GatewayNode stale = world.gateways.getFirst();
+        changeBlocks(List.of(stale), world.nodes, 1);
+        long acknowledgementCount = world.checker.acknowledgementCount;
+
+        operator.submitChange(addition, policy -> {
+            Policy.Builder next = policy.toBuilder();
+            switch (addition) {
+                case "model" -> next.addModels(operator.createModel("added", 1, 1).clearApproved());
+                case "digest" -> next.getModelsBuilder(0).addApprovedBuilder().setDigest("added");
+                default -> next.getModelsBuilder(0).setMaxRequestBytes(1 << 20);
+            }
+            return next.build();
+        });
+
+        while (stale.hasLease()) {
+            assertThat(world.checker.acknowledgementCount).isEqualTo(acknowledgementCount);
+            world.time.advanceBy(10 * MILLISECOND);
+        }
+        world.time.advanceBy(SECOND);
+        assertThat(world.checker.acknowledgementCount).isEqualTo(acknowledgementCount + 1);
+    }
+}
