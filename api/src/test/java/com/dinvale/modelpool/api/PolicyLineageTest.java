@@ -11,7 +11,8 @@ class PolicyLineageTest {
     private static final Policy COMMON = createSuccessor(UNSTAMPED, 1);
 
     private static Policy createSuccessor(Policy policy, long segmentId) {
-        return PolicyLineage.extendLineage(policy.toBuilder().setRevision(policy.getRevision() + 1), segmentId, false).build();
+        return PolicyLineage.extendLineage(policy.toBuilder().setRevision(policy.getRevision() + 1), segmentId, false)
+                .build();
     }
 
     private static boolean includesPolicy(Policy policy, Policy other) {
@@ -34,15 +35,21 @@ class PolicyLineageTest {
 
         assertThat(List.of(reused, createSuccessor(reused, 2))).noneMatch(policy -> includesPolicy(policy, lost));
         assertThat(includesPolicy(lost, reused)).isFalse();
-        assertThat(includesPolicy(reused, new PolicySnapshot(lost).createExcerpt(List.of()).getPolicy())).isFalse();
+        assertThat(includesPolicy(
+                        reused,
+                        new PolicySnapshot(lost).createExcerpt(List.of()).getPolicy()))
+                .isFalse();
     }
 
     @Test
     void forcedRestoreSupersedesLowerRevisionsButNoOtherRestoreOfItsEpoch() {
-        Policy restored = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 7, true).build();
-        Policy rival = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 8, true).build();
+        Policy restored = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 7, true)
+                .build();
+        Policy rival = PolicyLineage.extendLineage(COMMON.toBuilder().setRevision(2L << 40), 8, true)
+                .build();
 
-        assertThat(includesPolicy(createSuccessor(restored, 3), createSuccessor(COMMON, 2))).isTrue();
+        assertThat(includesPolicy(createSuccessor(restored, 3), createSuccessor(COMMON, 2)))
+                .isTrue();
         assertThat(includesPolicy(createSuccessor(restored, 3), rival)).isFalse();
     }
 

@@ -1,0 +1,13 @@
+# Without controllers, no gateway served again after a majority had restarted
+
+**Found by** the project's own review, and shown by a model-run black-box test: after one of two gateways was down for 5 s, both answered `POLICY_STALE` for good.
+
+**Cause.** A restarted gateway could not know whether it alone had confirmed a revocation.
+
+**Fix.** It resumes from its stored policy (`ApprovalLease.tryResume`), once every voter has answered and one of them is caught up. A copied or restored file is not resumable, because the disk records the file's inode and creation time.
+
+**Cost.** A block-level snapshot of a disk cannot be recognized. Because every voter must answer, that does harm only if half of them have one, the others have missed a revocation, and no controller is reachable.
+
+**Still open.** If all gateways restart, the only one included, they wait for a controller. They cannot tell this from having been removed by force and replaced, after which they would serve revoked keys for good (`gatewaysThatWereAllRemovedByForceDoNotResume`). A removed gateway waits too, because no fence waits for it. Safety was chosen.
+
+**Tests.** `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` is expected to fail.
