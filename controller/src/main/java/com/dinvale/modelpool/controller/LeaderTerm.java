@@ -1,10 +1,9 @@
 package com.dinvale.modelpool.controller;
 
-import java.security.SecureRandom;
-import com.dinvale.modelpool.api.PolicyLineage;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
 
 import com.dinvale.modelpool.api.OperationFailedException;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -21,6 +20,7 @@ import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +39,7 @@ final class LeaderTerm implements LeaderContext, StateWriter {
     private final RaftMember member;
     private final long raftTerm;
     private final long segmentId = new SecureRandom().nextLong();
-private final NodeLoop loop;
+    private final NodeLoop loop;
     private final ControllerMetrics metrics;
     private final RouteTable routes = new RouteTable();
     private final List<LeaderService> services = new ArrayList<>();

@@ -3,11 +3,14 @@ package com.dinvale.modelpool.controller;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.transport.NodeLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PolicyCollector {
 
     private final NodeLoop loop;
-    private final Map<String, Policy> policiesByCluster = new HashMap<>();
+    private final List<Policy> policies = new ArrayList<>();
     private final Map<String, GatewayPoll.Answer> answersByGateway = new HashMap<>();
     private @Nullable CompletableFuture<GatewayPoll> result;
     private Scheduler.Timer timeout = () -> {};
@@ -31,7 +34,7 @@ final class PolicyCollector {
     CompletableFuture<GatewayPoll> collectPolicies() {
         return loop.callAndWait(() -> {
             if (result == null) {
-                policiesByCluster.clear();
+                policies.clear();
                 answersByGateway.clear();
                 timeout = loop.schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> completePoll(true));
                 result = new CompletableFuture<>();
@@ -48,16 +51,16 @@ final class PolicyCollector {
         NodeHello hello = connection.getHello();
         if (hello.getCaughtUp()) {
             answersByGateway.put(
-                    hello.getNodeId(),
-                    new GatewayPoll.Answer(hello.getClusterId(), hello.getNodeId(), connection.getPolicyRevision()));
+                    hello.getNodeId(), new GatewayPoll.Answer(hello.getNodeId(), connection.getHelloVersion()));
         }
-        if (connection.getPolicyRevision() <= getRevision(hello.getClusterId())) {
+        if (isCollected(connection.getHelloVersion())) {
             completePoll(false);
             return false;
         }
         connection.requestPolicy(policy -> {
-            if (policy.getRevision() > getRevision(policy.getClusterId())) {
-                policiesByCluster.put(policy.getClusterId(), policy);
+            if (!isCollected(PolicyLineage.getVersion(policy))) {
+                policies.removeIf(other -> includesVersion(policy, PolicyLineage.getVersion(other)));
+                policies.add(policy);
             }
             completePoll(false);
         });
@@ -65,10 +68,10 @@ final class PolicyCollector {
     }
 
     private void completePoll(boolean timedOut) {
-        GatewayPoll poll = new GatewayPoll(Map.copyOf(policiesByCluster), List.copyOf(answersByGateway.values()));
+        GatewayPoll poll = new GatewayPoll(List.copyOf(policies), List.copyOf(answersByGateway.values()));
         if (result != null
                 && (timedOut
-                        || policiesByCluster.values().stream()
+                        || policies.stream()
                                 .anyMatch(policy -> poll.provesNewest(policy)
                                         && poll.listMissingIds(policy).isEmpty()))) {
             timeout.cancel();
@@ -77,9 +80,11 @@ final class PolicyCollector {
         }
     }
 
-    private long getRevision(String clusterId) {
-        return policiesByCluster
-                .getOrDefault(clusterId, Policy.getDefaultInstance())
-                .getRevision();
+    private boolean isCollected(PolicyVersion version) {
+        return version.getRevision() == 0 || policies.stream().anyMatch(policy -> includesVersion(policy, version));
+    }
+
+    private static boolean includesVersion(Policy policy, PolicyVersion version) {
+        return policy.getClusterId().equals(version.getClusterId()) && PolicyLineage.includesVersion(policy, version);
     }
 }

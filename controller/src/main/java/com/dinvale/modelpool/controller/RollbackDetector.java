@@ -1,16 +1,16 @@
 package com.dinvale.modelpool.controller;
 
-import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.core.lease.GatewayMembers;
-import com.dinvale.modelpool.api.proto.PolicyVersion;
-import com.dinvale.modelpool.api.proto.Policy;
-import com.dinvale.modelpool.api.Scheduler;
-import com.dinvale.modelpool.api.PolicyLineage;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.SESSIONS;
 
+import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.NodeHello;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
+import com.dinvale.modelpool.core.lease.GatewayMembers;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,8 +61,13 @@ final class RollbackDetector {
     }
 
     private boolean isConfirmedByMajority() {
-        List<GatewayMember> voters = GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
-        return 2 * voters.stream().filter(voter -> confirmedIds.contains(voter.getId())).count() > voters.size();
+        List<GatewayMember> voters =
+                GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
+        return 2
+                        * voters.stream()
+                                .filter(voter -> confirmedIds.contains(voter.getId()))
+                                .count()
+                > voters.size();
     }
 
     /** {@code version} is the newest policy that the node knows of this cluster. */
@@ -89,7 +94,8 @@ final class RollbackDetector {
         if (hello.hasGateway()
                 && policy.getGatewaysList().stream()
                         .anyMatch(member -> member.getId().equals(hello.getNodeId())
-                                && member.getLinkAddress().equals(hello.getGateway().getLinkAddress()))) {
+                                && member.getLinkAddress()
+                                        .equals(hello.getGateway().getLinkAddress()))) {
             cause = description;
         } else {
             suspectedCause = description;
@@ -108,7 +114,9 @@ final class RollbackDetector {
 
     private static String describeRollback(String nodeId, long nodeRevision, long logRevision) {
         return "the controllers have lost changes: " + nodeId + " has revision " + nodeRevision
-                + (nodeRevision > logRevision ? ", and their log only " + logRevision : ", and their log another policy under that number")
+                + (nodeRevision > logRevision
+                        ? ", and their log only " + logRevision
+                        : ", and their log another policy under that number")
                 + (nodeRevision >> ReplicatedState.EPOCH_SHIFT > logRevision >> ReplicatedState.EPOCH_SHIFT
                         ? "; start the controllers of that later epoch. If they are gone for good, then"
                         : ";")

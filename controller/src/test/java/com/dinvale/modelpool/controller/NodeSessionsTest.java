@@ -58,7 +58,7 @@ class NodeSessionsTest {
     private int httpPort;
     private int linkPort;
     private int dialCount;
-private String workerAddress = HOST + ":1";
+    private String workerAddress = HOST + ":1";
     private NodeRole role = NodeRole.GATEWAY;
     /** The revision that a peer gives each gateway right after its hello. */
     private volatile long relayedRevision;

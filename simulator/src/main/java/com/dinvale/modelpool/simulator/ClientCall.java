@@ -126,6 +126,7 @@ final class ClientCall implements InferenceCall<String> {
     public void onFailure(Failure failure, CallTrace trace) {
         request.recordReply();
         ledger.admittedCalls.remove(this);
+        world.checker.failureReasons.add(failure.reason());
         Outcome outcome = failure.reason().getOutcome();
         if (outcome == Outcome.FALLBACK) {
             ledger.fallbackCount++;

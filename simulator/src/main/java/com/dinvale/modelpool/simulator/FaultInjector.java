@@ -90,6 +90,9 @@ final class FaultInjector {
         scheduleRepair(8 * World.SECOND, () -> changeBlocks(stale, rest, BOTH_DIRECTIONS, -1));
         scheduleRepair(world.random.nextLong(6 * World.SECOND), () -> {
             restarted.killProcess();
+            if (world.drawChance(0.75)) {
+                restarted.replaceDisk(Policy.getDefaultInstance());
+            }
             world.traceEvent(() -> "blocked " + restarted.id + " from all but the first " + stale.size() + " gateways");
             changeBlocks(stale, List.of(restarted), BOTH_DIRECTIONS, -1);
             changeBlocks(rest, List.of(restarted), BOTH_DIRECTIONS, 1);

@@ -160,6 +160,7 @@ final class GatewayNode extends Node {
                     world.random.nextLong(1, Long.MAX_VALUE),
                     disk,
                     process,
+                    process,
                     world.random,
                     this);
             coordinator = core.getCoordinator();
@@ -244,6 +245,11 @@ final class GatewayNode extends Node {
         @Override
         public boolean isMissingWorkers() {
             return workers.isMissingWorkers();
+        }
+
+        @Override
+        public int getAnsweringWorkerCount() {
+            return workers.getAnsweringCount();
         }
 
         @Override

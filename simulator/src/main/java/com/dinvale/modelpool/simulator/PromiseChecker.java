@@ -1,9 +1,12 @@
 package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import java.util.*;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Checks the promises from outside the nodes, on true time. */
 final class PromiseChecker {
@@ -26,6 +29,7 @@ final class PromiseChecker {
     /** The critical model whose admitted requests must get results under the present faults; empty for none. */
     String guaranteedModel = "";
 
+    final Set<Reason> failureReasons = EnumSet.noneOf(Reason.class);
     long requestCount;
     long admissionCount;
     long resultCount;

@@ -50,6 +50,10 @@ final class WorkerLinks {
         return workerIds.size();
     }
 
+    int getAnsweringCount() {
+        return links.size();
+    }
+
     boolean isMissingWorkers() {
         return 2 * router.countConnectedWorkers() < workerIds.size();
     }

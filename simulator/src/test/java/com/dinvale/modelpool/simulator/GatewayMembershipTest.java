@@ -41,7 +41,8 @@ class GatewayMembershipTest {
     }
 
     private void forceRemovals(List<GatewayNode> gateways) {
-        gateways.forEach(gateway -> Objects.requireNonNull(world.log.getLeader()).forceRemoval(gateway.id));
+        gateways.forEach(
+                gateway -> Objects.requireNonNull(world.log.getLeader()).forceRemoval(gateway.id));
         world.time.advanceBy(100 * MILLISECOND);
     }
 
@@ -199,7 +200,8 @@ class GatewayMembershipTest {
         operator.submitChange(addition, policy -> {
             Policy.Builder next = policy.toBuilder();
             switch (addition) {
-                case "model" -> next.addModels(operator.createModel("added", 1, 1).clearApproved());
+                case "model" ->
+                    next.addModels(operator.createModel("added", 1, 1).clearApproved());
                 case "digest" -> next.getModelsBuilder(0).addApprovedBuilder().setDigest("added");
                 default -> next.getModelsBuilder(0).setMaxRequestBytes(1 << 20);
             }

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.simulator.World.MILLISECOND;
 import static com.dinvale.modelpool.simulator.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import java.util.*;
@@ -141,8 +142,7 @@ class GatewayPoolTest {
         assertThat(world.gateways).noneMatch(GatewayNode::isDegraded);
     }
 
-    @Test
-    void gatewayThatIsCutOffFromItsWorkersIsDegradedWithinOneCriticalRequest() {
+    private void startPoolWithWorkers() {
         world.addNodes(2, 6);
         world.controllers.forEach(Node::startProcess);
         world.gateways.forEach(Node::startProcess);
@@ -151,6 +151,38 @@ class GatewayPoolTest {
         world.time.advanceBy(2 * SECOND);
         operator.applyPool(operator.createPool());
         world.time.advanceBy(15 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Operator.CRITICAL_MODEL, "invoice"})
+    void isolatedGatewayRefusesSoThatEveryClientFailsOver(String model) {
+        startPoolWithWorkers();
+        GatewayNode gateway = world.gateways.getFirst();
+        world.time.scheduleRepeating(50 * MILLISECOND, () -> gateway.sendRequest(Operator.CRITICAL_MODEL));
+        world.time.advanceBy(SECOND);
+        world.nodes.forEach(node -> world.network.changeBlock(node, gateway, 1));
+        world.time.advanceBy(400 * MILLISECOND);
+        world.checker.failureReasons.clear();
+
+        world.time.scheduleRepeating(50 * MILLISECOND, () -> gateway.sendRequest(model));
+        world.time.advanceBy(5 * SECOND);
+
+        assertThat(world.checker.failureReasons).containsExactly(Reason.POLICY_STALE);
+    }
+
+    @Test
+    void workersThatNoGatewayReachesDegradeNoGateway() {
+        startPoolWithWorkers();
+
+        world.workers.subList(0, 4).forEach(Node::killProcess);
+        world.time.advanceBy(3 * SECOND);
+
+        assertThat(world.gateways).noneMatch(GatewayNode::isDegraded);
+    }
+
+    @Test
+    void gatewayThatIsCutOffFromItsWorkersIsDegradedWithinOneCriticalRequest() {
+        startPoolWithWorkers();
         GatewayNode gateway = world.gateways.getFirst();
         for (int count = 0; count < 50; count++) {
             gateway.sendRequest(Operator.CRITICAL_MODEL);

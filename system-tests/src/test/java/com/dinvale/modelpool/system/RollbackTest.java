@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollbackTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restartedGatewayStopsTheLeaderAndSuppliesTheLostChange(boolean reusesRevision, @TempDir Path directory) throws IOException {
+    void restartedGatewayStopsTheLeaderAndSuppliesTheLostChange(boolean reusesRevision, @TempDir Path directory)
+            throws IOException {
         try (ControllerFixture fixture =
                 new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 1, 1))) {
             TestCluster cluster = fixture.cluster;
@@ -26,16 +25,24 @@ class RollbackTest {
             ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory("controller-0"));
             fixture.startNodes(fixture.getIds());
             if (reusesRevision) {
-                TestCluster.waitUntil("another change under the lost revision", () -> cluster.getAdminClient()
-                        .sendRequest("PUT", "/v1/pool", ControllerFixture.formatPool(3)).body().contains("is committed"));
+                TestCluster.waitUntil(
+                        "another change under the lost revision",
+                        () -> cluster.getAdminClient()
+                                .sendRequest("PUT", "/v1/pool", ControllerFixture.formatPool(3))
+                                .body()
+                                .contains("is committed"));
             }
 
             cluster.getProcesses().startNode("gateway-0", false);
 
             TestCluster.waitUntil(
                     "the rollback to be noticed",
-                    () -> cluster.getAdminClient().sendRequest("GET", "/v1/pool", null).body().contains("have lost changes"));
-            cluster.runCommand("snapshot", "restore", "--force", "--accept-lost-revocations").requireSuccess();
+                    () -> cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("have lost changes"));
+            cluster.runCommand("snapshot", "restore", "--force", "--accept-lost-revocations")
+                    .requireSuccess();
             fixture.assertValueEverywhere(2);
             fixture.writeValue(4);
         }

@@ -108,7 +108,8 @@ abstract class NodeCommand implements Callable<Integer> {
             throw new InvalidInputException("--host " + host + " is a wildcard, so --advertise-host is required");
         }
         if (advertisedHost != null && !Address.isValid(advertisedHost + ":0")) {
-            throw new InvalidInputException("--advertise-host '" + advertisedHost + "' is not a host name or an IP address");
+            throw new InvalidInputException(
+                    "--advertise-host '" + advertisedHost + "' is not a host name or an IP address");
         }
         int defaultHttpPort = switch (role) {
             case CONTROLLER -> 8100;

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.admin;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.Policy;
@@ -13,7 +14,6 @@ import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,6 +60,7 @@ record ForcedRestore(
             }
             warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
         }
+        checkForks(stored, policy, warnings);
         if (policy.getRevision() > stored.policy().getRevision()) {
             warnings.add(
                     "the record of revocations after revision "
@@ -71,11 +72,32 @@ record ForcedRestore(
         ReplicatedState selected = backup == null || keepModels
                 ? newest
                 : restoreModels(newest, backup.policy().getPolicy());
-        boolean revoking =
-                selected.message().getLastRevokingRevision() > newest.policy().getRevision();
+        boolean revoking = selected.message().getRevocationsList().stream()
+                .anyMatch(
+                        revocation -> revocation.getRevision() > newest.policy().getRevision());
         boolean possibleCopy = stored.equals(backup)
-                && !policy.equals(gateways.policiesByCluster().get(policy.getClusterId()));
+                && policy.equals(stored.policy().getPolicy())
+                && !gateways.policies().contains(policy);
         return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
+    }
+
+    /** After a rollback the history may have forked. Only that of {@code policy} continues, so the others' changes are lost. */
+    private void checkForks(ReplicatedState stored, Policy policy, List<String> warnings) {
+        Policy logged = stored.policy().getPolicy();
+        if (!gateways.listPoliciesOutside(policy).isEmpty()
+                || !PolicyLineage.includesVersion(
+                        policy,
+                        PolicyLineage.getVersionAt(logged, stored.message().getFencedRevision()))) {
+            String cause =
+                    "the policy's history has forked, and changes may have been acknowledged on a branch that this restore drops";
+            if (!acceptLostRevocations) {
+                throw new ChangeRefusedException(cause + "; add --accept-lost-revocations");
+            }
+            warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
+        } else if (!PolicyLineage.includesVersion(policy, PolicyLineage.getVersion(logged))) {
+            warnings.add(
+                    "the changes that the controllers committed after their rollback are dropped; see 'modelpool history'");
+        }
     }
 
     private List<String> describeLostTokens(ReplicatedState stored, ReplicatedState newest) {
@@ -115,20 +137,31 @@ record ForcedRestore(
         if (surviving != null) {
             return surviving;
         }
-        Map<String, Policy> gatewayPolicies = gateways.policiesByCluster();
-        if (gatewayPolicies.size() != 1) {
+        List<String> clusterIds = gateways.policies().stream()
+                .map(Policy::getClusterId)
+                .distinct()
+                .toList();
+        if (clusterIds.size() != 1) {
             throw new ChangeRefusedException(
                     "no controller that answers has a readable log, and the running gateways hold the policies of "
-                            + gatewayPolicies.size() + " clusters; give a backup file");
+                            + clusterIds.size() + " clusters; give a backup file");
         }
         return ReplicatedState.parseState(ReplicatedState.createInitial(
-                gatewayPolicies.keySet().iterator().next(),
+                clusterIds.getFirst(),
                 Commands.createHistoryEntry(Author.ROOT, "begin a new history, because no log survives")
                         .build()));
     }
 
     private ReplicatedState applyGatewayPolicy(ReplicatedState stored) {
-        Policy policy = gateways.policiesByCluster().get(getClusterId(stored));
+        // The policy of another branch replaces the stored one even if its revision is not higher.
+        Policy policy = gateways.listPoliciesOutside(stored.policy().getPolicy()).stream()
+                .findFirst()
+                .map(other -> other.toBuilder()
+                        .setRevision(
+                                Math.max(other.getRevision(), stored.policy().getRevision() + 1))
+                        .build())
+                .or(() -> gateways.listPolicies(getClusterId(stored)).stream().findFirst())
+                .orElse(null);
         if (policy == null || policy.getRevision() < stored.policy().getRevision()) {
             return stored;
         }

@@ -80,7 +80,8 @@ public final class FenceService implements LeaderService {
 
     private CompletableFuture<Map<String, Long>> removeGateway(AdminRequest request) {
         String id = request.getParameter("id");
-        LeaseAuthority.GatewayState state = authority.findGateway(id)
+        LeaseAuthority.GatewayState state = authority
+                .findGateway(id)
                 .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
         if (!state.isRemovable()) {
             throw new AdminException(
@@ -95,9 +96,7 @@ public final class FenceService implements LeaderService {
                             + " gateways are reachable; otherwise make sure that its process has stopped, and pass force");
         }
         return context.updatePolicy(
-                        request.author(),
-                        "gateways: forced the removal of " + id,
-                        authority.createForcedRemoval(id))
+                        request.author(), "gateways: forced the removal of " + id, authority.createForcedRemoval(id))
                 .thenApply(policy -> Map.of("revision", policy.getRevision()));
     }
 

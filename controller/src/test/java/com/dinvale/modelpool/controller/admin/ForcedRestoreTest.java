@@ -3,6 +3,7 @@ package com.dinvale.modelpool.controller.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
@@ -16,7 +17,6 @@ import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ForcedRestoreTest {
     private static final HistoryEntry ENTRY =
             HistoryEntry.newBuilder().setSummary("entry").build();
-    private static final GatewayPoll NO_GATEWAYS = new GatewayPoll(Map.of(), List.of());
+    private static final GatewayPoll NO_GATEWAYS = new GatewayPoll(List.of(), List.of());
 
     private ReplicatedState backup;
     private ReplicatedState newest;
@@ -91,6 +91,27 @@ class ForcedRestoreTest {
                 .containsExactly(GatewayMember.newBuilder().setId("gateway").build());
     }
 
+    @Test
+    void gatewaysPolicyReplacesAReusedRevisionUnlessThatWasFenced() {
+        GatewayPoll poll = pollGateway(beginSegment(approveOnly(backup, "lost"), 1));
+        ReplicatedState reused = beginSegment(approveOnly(backup, "reused"), 2);
+        ReplicatedState fenced = reused.applyCommand(StateCommand.newBuilder()
+                .setFencedRevision(reused.policy().getRevision())
+                .build());
+        ForcedRestore restore = new ForcedRestore(null, poll, false, false, false);
+
+        assertThat(restore.selectState(reused, true).state().policy().findApproval("triage", "lost"))
+                .isNotNull();
+        assertThatThrownBy(() -> restore.selectState(fenced, true))
+                .hasMessageContainingAll("forked", "--accept-lost-revocations");
+    }
+
+    private static ReplicatedState beginSegment(ReplicatedState state, long segmentId) {
+        ControllerState.Builder next = state.message().toBuilder();
+        PolicyLineage.extendLineage(next.getPolicyBuilder(), segmentId, false);
+        return ReplicatedState.parseState(next.build());
+    }
+
     /** Includes the first change of the new leader, which drops the ids of the lost tokens from the policy. */
     private ReplicatedState restoreWithoutFile() {
         ReplicatedState state =
@@ -103,9 +124,9 @@ class ForcedRestoreTest {
 
     private static GatewayPoll pollGateway(ReplicatedState state) {
         return new GatewayPoll(
-                Map.of("cluster", state.policy().getPolicy()),
+                List.of(state.policy().getPolicy()),
                 List.of(new GatewayPoll.Answer(
-                        "cluster", "gateway", state.policy().getRevision())));
+                        "gateway", PolicyLineage.getVersion(state.policy().getPolicy()))));
     }
 
     private static AdminToken createToken(String name) {

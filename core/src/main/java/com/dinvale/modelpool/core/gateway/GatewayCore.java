@@ -46,6 +46,8 @@ public final class GatewayCore<P> {
 
         /** Whether this gateway lacks links to so many workers that another gateway may serve better. */
         boolean isMissingWorkers();
+
+        int getAnsweringWorkerCount();
     }
 
     private final String gatewayId;
@@ -55,21 +57,25 @@ public final class GatewayCore<P> {
     private final GatewayCoordinator coordinator;
     private final WorkerSilence workerSilence = new WorkerSilence();
 
-    /** {@code incarnation} is random, not 0, and new in every process. */
+    /**
+     * {@code incarnation} is random, not 0, and new in every process. {@code leaseScheduler} runs on the thread of {@code
+     * scheduler}, with a clock that never stands still.
+     */
     public GatewayCore(
             RoutingOptions options,
             String linkAddress,
             long incarnation,
             StoredPolicy stored,
             Scheduler scheduler,
+            Scheduler leaseScheduler,
             RandomGenerator random,
             Host<P> host) {
         this.host = host;
         gatewayId = options.gatewayId();
         router = new Router<>(scheduler, random, new RoutingSide(), options);
         slowDetector = new SlowGatewayDetector(scheduler, host);
-        coordinator =
-                new GatewayCoordinator(gatewayId, linkAddress, incarnation, stored, scheduler, new CoordinationSide());
+        coordinator = new GatewayCoordinator(
+                gatewayId, linkAddress, incarnation, stored, leaseScheduler, new CoordinationSide());
     }
 
     public Router<P> getRouter() {
@@ -94,7 +100,16 @@ public final class GatewayCore<P> {
     }
 
     private boolean isImpaired() {
-        return coordinator.isImpaired() || host.isMissingWorkers();
+        return coordinator.isImpaired() || (host.isMissingWorkers() && mayPeerReachMoreWorkers());
+    }
+
+    /** Workers that no gateway reaches have stopped, which is no reason to try another gateway. */
+    private boolean mayPeerReachMoreWorkers() {
+        int workerCount = host.getAnsweringWorkerCount();
+        return workerCount == 0
+                || coordinator.isCutOffFromPeers()
+                || coordinator.hasPeer(
+                        peer -> !peer.hasAnsweringWorkerCount() || peer.getAnsweringWorkerCount() > workerCount);
     }
 
     public void onLeaderMessage(ControllerMessage message) {
@@ -133,6 +148,11 @@ public final class GatewayCore<P> {
         @Override
         public boolean isImpaired() {
             return GatewayCore.this.isImpaired();
+        }
+
+        @Override
+        public boolean isIsolated() {
+            return (workerSilence.hasSuspicion() || host.getAnsweringWorkerCount() == 0) && coordinator.isIsolated();
         }
 
         @Override
@@ -186,7 +206,10 @@ public final class GatewayCore<P> {
         public void sendToPeer(String peerId, PeerMessage message) {
             host.sendToPeer(
                     peerId,
-                    message.toBuilder().setHealth(slowDetector.getHealth()).build());
+                    message.toBuilder()
+                            .setHealth(slowDetector.getHealth())
+                            .setAnsweringWorkerCount(host.getAnsweringWorkerCount())
+                            .build());
         }
 
         @Override

@@ -18,6 +18,11 @@ final class WorkerSilence {
         cutOff |= !firstWorkerId.equals(workerId);
     }
 
+    /** Whether no worker has sent a message since one became suspect. */
+    boolean hasSuspicion() {
+        return !firstWorkerId.isEmpty();
+    }
+
     boolean isCutOff() {
         return cutOff;
     }

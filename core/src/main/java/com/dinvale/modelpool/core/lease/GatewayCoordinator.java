@@ -143,6 +143,19 @@ public final class GatewayCoordinator {
         return !memberIds.isEmpty() && clock.getNanos() - lastPeerNanos > THRESHOLDS.isolationNanos();
     }
 
+    /** Whether this gateway has peers, and hears neither them nor the leader. Their heartbeats show that sooner than renewals. */
+    public boolean isIsolated() {
+        boolean hadPeers = lastHeardNanos - lastPeerNanos < THRESHOLDS.isolationNanos();
+        return !memberIds.isEmpty()
+                && clock.getNanos() - lastHeardNanos
+                        > (hadPeers ? 2 * THRESHOLDS.heartbeatNanos() : THRESHOLDS.isolationNanos());
+    }
+
+    /** Whether the latest message of a peer in contact passes {@code filter}. */
+    public boolean hasPeer(Predicate<PeerMessage> filter) {
+        return peers.values().stream().anyMatch(peer -> filter.test(peer.latest) && isInContact(peer.id));
+    }
+
     private void recordContact(long nowNanos) {
         if (lastHeardNanos != 0 && nowNanos - lastHeardNanos > THRESHOLDS.isolationNanos()) {
             recoveryEndNanos = nowNanos + THRESHOLDS.recoveryNanos();

@@ -24,8 +24,10 @@ final class GatewayRecord {
     static @Nullable GatewayRecord findRecord(Map<String, GatewayRecord> records, GatewayMember member) {
         GatewayRecord record = records.get(member.getId());
         return record != null
-                        && GatewayMembers.matchesProcess(
-                                member, record.latest.getLinkAddress(), record.latest.getStorageId())
+                        // A member that has never stored a policy has no disk by which to recognize its successor.
+                        && ((member.getStorageId() == 0 && record.latest.getStorageId() != 0)
+                                || GatewayMembers.matchesProcess(
+                                        member, record.latest.getLinkAddress(), record.latest.getStorageId()))
                 ? record
                 : null;
     }

@@ -1,29 +1,47 @@
 package com.dinvale.modelpool.core.policy;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyVersion;
+import com.dinvale.modelpool.core.lease.GatewayMembers;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * What the running gateways have told a controller during a forced restore.
  *
- * @param policiesByCluster the newest policy among them, by cluster id
+ * @param policies those of their policies that no other one includes
  */
-public record GatewayPoll(Map<String, Policy> policiesByCluster, List<Answer> answers) {
+public record GatewayPoll(List<Policy> policies, List<Answer> answers) {
     /** The answer of a gateway that knows every fenced revision that it has helped to fence. */
-    public record Answer(String clusterId, String gatewayId, long revision) {}
+    public record Answer(String gatewayId, PolicyVersion version) {}
 
-    /** Returns the gateways of {@code policy} that have not confirmed that they know no newer revision. */
+    /** Returns the policies of {@code clusterId}, the highest revision first. Several mean that its history has forked. */
+    public List<Policy> listPolicies(String clusterId) {
+        return policies.stream()
+                .filter(policy -> policy.getClusterId().equals(clusterId))
+                .sorted(Comparator.comparingLong(Policy::getRevision).reversed())
+                .toList();
+    }
+
+    /** Returns the policies of the cluster of {@code policy} that have changes which it lacks, the highest revision first. */
+    public List<Policy> listPoliciesOutside(Policy policy) {
+        return listPolicies(policy.getClusterId()).stream()
+                .filter(other -> !PolicyLineage.includesVersion(policy, PolicyLineage.getVersion(other)))
+                .toList();
+    }
+
+    /** Returns the voting gateways of {@code policy} that have not confirmed that they know nothing newer. */
     public List<String> listMissingIds(Policy policy) {
         Set<String> confirmedIds = answers.stream()
-                .filter(answer ->
-                        answer.clusterId().equals(policy.getClusterId()) && answer.revision() <= policy.getRevision())
+                .filter(answer -> answer.version().getClusterId().equals(policy.getClusterId())
+                        && PolicyLineage.includesVersion(policy, answer.version()))
                 .map(Answer::gatewayId)
                 .collect(Collectors.toSet());
-        return policy.getGatewaysList().stream()
+        return GatewayMembers.listVoters(policy.getGatewaysList()).stream()
                 .map(GatewayMember::getId)
                 .filter(id -> !confirmedIds.contains(id))
                 .toList();
@@ -34,6 +52,7 @@ public record GatewayPoll(Map<String, Policy> policiesByCluster, List<Answer> an
      * gateways before it, would have reached a blocking set of these gateways, and so one of every majority.
      */
     public boolean provesNewest(Policy policy) {
-        return 2 * listMissingIds(policy).size() < policy.getGatewaysCount();
+        return 2 * listMissingIds(policy).size()
+                < GatewayMembers.listVoters(policy.getGatewaysList()).size();
     }
 }

@@ -213,7 +213,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             onAttemptFailed(attempt, Reason.DIGEST_REVOKED, "ran on " + digest + ", which is no longer approved");
         } else if (!route.host.hasLease()) {
             failWithFallback(
-                    Reason.DIGEST_REVOKED,
+                    Reason.DEADLINE,
                     "ran on " + digest + ", whose approval cannot be confirmed: this gateway's lease expired");
         } else {
             attempts.forEach(Attempt::detachIfUnproven);

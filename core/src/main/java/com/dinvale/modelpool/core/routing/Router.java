@@ -75,11 +75,15 @@ public final class Router<P> {
     }
 
     private @Nullable Failure checkRequest(InferenceCall<P> caller, @Nullable ModelRoute<P> route, String digest) {
-        if (draining || !shared.host().hasLease()) {
+        boolean isolated = shared.host().isIsolated();
+        if (draining || isolated || !shared.host().hasLease()) {
             return Refusals.createFailover(
                     draining ? Reason.DRAINING : Reason.POLICY_STALE,
                     "gateway '" + context.gatewayId + "' cannot serve model " + quote(caller.getModelName())
-                            + ", because " + (draining ? "it is shutting down" : "it holds no approval lease"),
+                            + ", because "
+                            + (draining
+                                    ? "it is shutting down"
+                                    : isolated ? "it is cut off from the other nodes" : "it holds no approval lease"),
                     route == null ? "" : route.model.getPolicy().getFallback(),
                     context.random);
         }

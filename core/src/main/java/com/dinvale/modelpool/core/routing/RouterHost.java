@@ -14,6 +14,11 @@ public interface RouterHost<P> extends PayloadHost<P> {
         return false;
     }
 
+    /** Whether this gateway has just lost the leader, its peers and its workers, so that its lease is about to end. */
+    default boolean isIsolated() {
+        return false;
+    }
+
     /** Whether failures should say that another gateway may serve the request. Holds whenever {@link #isImpaired} does. */
     default boolean isDegraded() {
         return isImpaired();

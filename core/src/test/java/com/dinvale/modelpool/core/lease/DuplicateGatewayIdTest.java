@@ -23,18 +23,25 @@ class DuplicateGatewayIdTest implements PolicyLog {
             new LeaseAuthority(this, clock, (_, reply) -> lastProbe = reply.hasProbe() ? reply.getProbe() : lastProbe);
     private Policy policy = Policy.newBuilder()
             .setRevision(REVOKING_REVISION)
-            .addGateways(GatewayMember.newBuilder().setId("gateway").setLinkAddress("first:1").setStorageId(1))
+            .addGateways(GatewayMember.newBuilder()
+                    .setId("gateway")
+                    .setLinkAddress("first:1")
+                    .setStorageId(1))
             .build();
     private long fencedRevision;
 
     private void runProcess(String linkAddress, long storageId) {
-        clock.scheduleRepeating(SECOND / 10, () -> authority.onReport("gateway", LeaseRequestMessage.newBuilder()
-                .setIncarnation(2)
-                .setLinkAddress(linkAddress)
-                .setStorageId(storageId)
-                .setAppliedRevision(policy.getRevision())
-                .setProbe(lastProbe)
-                .build()));
+        clock.scheduleRepeating(
+                SECOND / 10,
+                () -> authority.onReport(
+                        "gateway",
+                        LeaseRequestMessage.newBuilder()
+                                .setIncarnation(2)
+                                .setLinkAddress(linkAddress)
+                                .setStorageId(storageId)
+                                .setAppliedRevision(policy.getRevision())
+                                .setProbe(lastProbe)
+                                .build()));
         clock.advanceBy(60 * SECOND);
     }
 
@@ -62,7 +69,9 @@ class DuplicateGatewayIdTest implements PolicyLog {
     void processThatAdvertisesTheSameAddressFromAnotherMachineDoesNotCount() {
         runProcess("first:1", 2);
 
-        assertThat(fencedRevision).as("fenced beside a process that may still serve").isZero();
+        assertThat(fencedRevision)
+                .as("fenced beside a process that may still serve")
+                .isZero();
     }
 
     @Override
@@ -92,7 +101,9 @@ class DuplicateGatewayIdTest implements PolicyLog {
 
     @Override
     public void updatePolicy(String summary, UnaryOperator<Policy> change, Consumer<Boolean> callback) {
-        policy = change.apply(policy).toBuilder().setRevision(policy.getRevision() + 1).build();
+        policy = change.apply(policy).toBuilder()
+                .setRevision(policy.getRevision() + 1)
+                .build();
         callback.accept(true);
     }
 

@@ -27,7 +27,11 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
             Policy.newBuilder()
                     .setClusterId("cluster")
                     .addAllGateways(Stream.of("a", "b", "c")
-                            .map(id -> GatewayMember.newBuilder().setId(id).setLinkAddress(id + ":1").setStorageId(1).build())
+                            .map(id -> GatewayMember.newBuilder()
+                                    .setId(id)
+                                    .setLinkAddress(id + ":1")
+                                    .setStorageId(1)
+                                    .build())
                             .toList())
                     .build(),
             1);
@@ -39,7 +43,8 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     private long sequence;
 
     private static Policy createSuccessor(Policy policy, long segmentId) {
-        return PolicyLineage.extendLineage(policy.toBuilder().setRevision(policy.getRevision() + 1), segmentId, false).build();
+        return PolicyLineage.extendLineage(policy.toBuilder().setRevision(policy.getRevision() + 1), segmentId, false)
+                .build();
     }
 
     private GatewayCoordinator startGateway(Policy stored) {
@@ -47,7 +52,9 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     }
 
     private static void sendFromLeader(GatewayCoordinator gateway, Policy policy) {
-        gateway.onLeaderMessage(ControllerMessage.newBuilder().setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy)).build());
+        gateway.onLeaderMessage(ControllerMessage.newBuilder()
+                .setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
+                .build());
     }
 
     /** Returns a gateway that has applied {@code policy}, and lacks only a confirmation to serve. */
@@ -80,7 +87,11 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         GatewayCoordinator gateway = startWithPolicy(COMMON);
         Policy next = createSuccessor(COMMON, 2);
 
-        gateway.onPeerMessage(createConfirmation(next).setGatewayId(id).setLinkAddress(address).setStorageId(storageId).build());
+        gateway.onPeerMessage(createConfirmation(next)
+                .setGatewayId(id)
+                .setLinkAddress(address)
+                .setStorageId(storageId)
+                .build());
 
         assertThat(gateway.getPolicy().getPolicy()).isEqualTo(expected ? next : COMMON);
         assertThat(gateway.hasLease()).isEqualTo(expected);

@@ -153,7 +153,7 @@ class TerminalReplyTest {
         pool.gateways.getFirst().leased = false;
         pool.clock.advanceBy(100 * MILLISECOND);
 
-        assertThat(request.getStatus()).isEqualTo("DIGEST_REVOKED");
+        assertThat(request.getStatus()).isEqualTo("DEADLINE");
     }
 
     @Test

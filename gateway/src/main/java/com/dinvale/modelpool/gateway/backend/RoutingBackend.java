@@ -47,6 +47,10 @@ public final class RoutingBackend implements InferenceBackend, AutoCloseable {
         return links.isMissingWorkers();
     }
 
+    public int getAnsweringWorkerCount() {
+        return links.getAnsweringCount();
+    }
+
     public Router<ByteBuf> getRouter() {
         return router;
     }

@@ -74,6 +74,10 @@ final class WorkerLinks implements AutoCloseable {
                         && scheduler.getNanos() - reconnectNanos < FIRST_DIAL_TIMEOUT_NANOS);
     }
 
+    int getAnsweringCount() {
+        return answeringCount;
+    }
+
     List<String> listUnreachableWorkers() {
         long nowNanos = scheduler.getNanos();
         return linksById.values().stream()

@@ -1,9 +1,7 @@
 package com.dinvale.modelpool.gateway.coordination;
 
-import java.util.concurrent.Executor;
-import com.dinvale.modelpool.api.proto.WorkerAddress;
-import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
@@ -15,6 +13,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.gateway.GatewayCore;
 import com.dinvale.modelpool.core.gateway.SlowGatewayDetector;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +51,8 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
     private final RoutingBackend backend;
     private final NodeHello hello;
     private final PolicyStore store;
-private final Executor loop;
-private final GatewayMesh mesh;
+    private final Executor loop;
+    private final GatewayMesh mesh;
     private final GatewayCoordinator coordinator;
     private final SlowGatewayDetector slowDetector;
     private final LeaderLink leaderLink;
@@ -70,8 +70,8 @@ private final GatewayMesh mesh;
         grpcPorts.put(settings.id(), grpcPort);
         mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
         loop = transport.getLoop();
-store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
-String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
+        store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
+        String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         hello = NodeHello.newBuilder()
                 .setNodeId(settings.id())
                 .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
@@ -84,7 +84,10 @@ String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         core = new GatewayCore<>(
                 options,
                 linkAddress,
-                hello.getIncarnation(), store.getInitialPolicy(), transport.getLoop(),
+                hello.getIncarnation(),
+                store.getInitialPolicy(),
+                transport.getLoop(),
+                BootTimeScheduler.wrapScheduler(transport.getLoop()),
                 new SplittableRandom(),
                 new CoreHost());
         coordinator = core.getCoordinator();
@@ -117,7 +120,11 @@ String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         for (GatewayMember member : policy.getGatewaysList()) {
             int port = grpcPorts.getOrDefault(member.getId(), 0);
             String address = member.getLinkAddress();
-            directory.putGrpcAddresses(member.getId(), port == 0 || !Address.isValid(address) ? "" : new Address(Address.parseAddress(address).host(), port).toString());
+            directory.putGrpcAddresses(
+                    member.getId(),
+                    port == 0 || !Address.isValid(address)
+                            ? ""
+                            : new Address(Address.parseAddress(address).host(), port).toString());
         }
         return directory.build();
     }
@@ -182,7 +189,7 @@ String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
         core.close();
         leaderLink.close();
         mesh.close();
-store.close();
+        store.close();
     }
 
     private void onPeerMessage(PeerMessage message) {
@@ -223,7 +230,9 @@ store.close();
 
         @Override
         public void onPolicy(PolicySnapshot policy, List<GatewayMember> peers) {
-            mesh.setPeers(peers.stream().filter(peer -> Address.isValid(peer.getLinkAddress())).toList());
+            mesh.setPeers(peers.stream()
+                    .filter(peer -> Address.isValid(peer.getLinkAddress()))
+                    .toList());
         }
 
         @Override
@@ -250,6 +259,11 @@ store.close();
         }
 
         @Override
+        public int getAnsweringWorkerCount() {
+            return backend.getAnsweringWorkerCount();
+        }
+
+        @Override
         public boolean isReady() {
             return backend.isReady();
         }
@@ -269,7 +283,8 @@ store.close();
         public NodeHello createHello() {
             return hello.toBuilder()
                     .setClusterId(getPolicy().getPolicy().getClusterId())
-                    .setCaughtUp(coordinator.isCaughtUp()).setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
+                    .setCaughtUp(coordinator.isCaughtUp())
+                    .setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
                     .build();
         }
 
@@ -280,7 +295,7 @@ store.close();
 
         @Override
         public Policy getWholePolicy() {
-return coordinator.getNewestPolicy();
+            return coordinator.getNewestPolicy();
         }
 
         @Override

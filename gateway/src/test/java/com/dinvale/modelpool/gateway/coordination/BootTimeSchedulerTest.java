@@ -15,7 +15,8 @@ class BootTimeSchedulerTest {
 
     @Test
     void clockIncludesASuspension() {
-        BootTimeScheduler clock = new BootTimeScheduler(monotonic, () -> getBootNanos() / 1_000_000, this::getBootNanos);
+        BootTimeScheduler clock =
+                new BootTimeScheduler(monotonic, () -> getBootNanos() / 1_000_000, this::getBootNanos);
         long startNanos = clock.getNanos();
 
         monotonic.advanceBy(5);
