@@ -156,6 +156,7 @@ class GatewayMembershipTest {
         world.gateways.subList(1, 5).forEach(GatewayNode::terminateProcess);
         world.time.advanceBy(500 * MILLISECOND);
 
+        assertThat(world.gateways).filteredOn(Node::isRunning).hasSize(1);
         assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1);
         assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
     }
