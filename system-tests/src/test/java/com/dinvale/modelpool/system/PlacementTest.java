@@ -181,14 +181,18 @@ class PlacementTest {
             cluster.runCommand("rollout", "abort", "held").requireSuccess();
             assertThat(describeModel("held").at("/digests/1/ready").asInt()).isZero();
 
+            cluster.runCommand("rollout", "abort", "held").requireSuccess();
+            assertThat(cluster.runCommand("rollout", "promote", "held").exitStatus())
+                    .isEqualTo(1);
+
             cluster.runCommand("rollout", "start", "held", newDigest, "--percent", "10")
                     .requireSuccess();
             cluster.runCommand("rollout", "promote", "held").requireSuccess();
             assertThat(cluster.runCommand("rollout", "status", "held", "--wait").requireSuccess())
                     .contains("complete, active digest " + newDigest);
         });
-        assertThat(cluster.runCommand("rollout", "promote", "held").exitStatus())
-                .isEqualTo(1);
+        cluster.runCommand("rollout", "promote", "held").requireSuccess();
+        assertThat(cluster.runCommand("rollout", "abort", "held").exitStatus()).isEqualTo(1);
     }
 
     @Test

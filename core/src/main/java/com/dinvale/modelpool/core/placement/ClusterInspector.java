@@ -15,6 +15,7 @@ import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -193,7 +194,7 @@ public final class ClusterInspector {
         // Until its first report, a worker's replicas are unknown rather than absent.
         WorkerReport report = worker.isLost() ? null : worker.findLastReport();
         for (ReplicaStatus status : report == null ? List.<ReplicaStatus>of() : report.getReplicasList()) {
-            if (occupancy.findByDigest(status.getModel(), status.getDigest()) == null) {
+            if (occupancy.findByVersion(status.getModel(), RolloutRecords.getVersion(status)) == null) {
                 replicas.add(status.toBuilder().setState(ReplicaState.DRAINING).build());
             }
         }

@@ -130,6 +130,13 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
                                 : resolveMemory(model, artifacts.get(model.getCanaryDigest())));
         ModelPolicy before = current.findModel(model.getName());
         if (before != null) {
+            if (before.getMemoryDerived()
+                    && model.getMemoryDerived()
+                    && before.getActiveDigest().equals(model.getActiveDigest())
+                    && before.getRuntime().equals(model.getRuntime())) {
+                // The stored value may follow another rule, and deriving it again would start a rollout.
+                resolved.setMemoryBytes(before.getMemoryBytes());
+            }
             String previous = before.getActiveDigest().equals(model.getActiveDigest())
                     ? before.getPreviousDigest()
                     : before.getActiveDigest();

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.rollout;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ProvenVersion;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
@@ -39,11 +40,23 @@ public final class RolloutRecords {
                         .build();
     }
 
+    public static ReplicaVersion getVersion(ReplicaStatus status) {
+        return ReplicaVersion.newBuilder()
+                .setDigest(status.getDigest())
+                .setRuntime(status.getRuntime())
+                .setMemoryBytes(status.getMemoryBytes())
+                .build();
+    }
+
     /** Returns whether {@code reported}, whose runtime may be empty and whose memory may be 0, can be {@code version}. */
     public static boolean matchesVersion(ReplicaVersion reported, ReplicaVersion version) {
-        return reported.getDigest().equals(version.getDigest())
-                && (reported.getRuntime().isEmpty() || reported.getRuntime().equals(version.getRuntime()))
-                && (reported.getMemoryBytes() == 0 || reported.getMemoryBytes() == version.getMemoryBytes());
+        return matchesVersion(reported.getDigest(), reported.getRuntime(), reported.getMemoryBytes(), version);
+    }
+
+    public static boolean matchesVersion(String digest, String runtime, long memoryBytes, ReplicaVersion version) {
+        return digest.equals(version.getDigest())
+                && (runtime.isEmpty() || runtime.equals(version.getRuntime()))
+                && (memoryBytes == 0 || memoryBytes == version.getMemoryBytes());
     }
 
     /** Returns whether the active version has yet to pass its trial beside the fallback. */
@@ -191,6 +204,10 @@ public final class RolloutRecords {
             record.clearFallback().setActive(createProgress(version, Stage.ROLLING));
         } else {
             record.setFallback(fallback.getVersion());
+            if (record.getActive().getIncompatible()) {
+                // Revoking the version that serves is how an operator accepts a new signature.
+                record.setActive(createProgress(version, Stage.ROLLING));
+            }
         }
     }
 }

@@ -95,6 +95,8 @@ final class Attempt<P> {
         Dispatch.Builder dispatch = Dispatch.newBuilder()
                 .setModel(model.name)
                 .setDigest(replica.digest)
+                .setRuntime(replica.version.getRuntime())
+                .setMemoryBytes(replica.version.getMemoryBytes())
                 .setMode(mode)
                 .setMaxWaitNanos(Math.min(target.maxWaitNanos(), lastStartNanos - sentNanos));
         id = session.sendDispatch(dispatch, inputs, lastStartNanos, deadlineNanos, this);

@@ -8,8 +8,8 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
-import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.selection.Replica;
@@ -189,7 +189,7 @@ public final class WorkerConnection<P> {
                         status,
                         new Replica.Slots(status.getExclusiveSlots(), sharedCount, status.getReservedShare() > 0)));
             } else if (status.getState() != ReplicaState.DRAINING) {
-                loadTrackers.addAll(route.listLoadTrackers(getVersion(status)));
+                loadTrackers.addAll(route.listLoadTrackers(RolloutRecords.getVersion(status)));
             }
         }
         loadTrackers.forEach(LoadTracker::addLoad);
@@ -198,21 +198,13 @@ public final class WorkerConnection<P> {
         replicas.forEach(ready -> ready.route.dispatchWaitingCalls());
     }
 
-    private static ReplicaVersion getVersion(ReplicaStatus status) {
-        return ReplicaVersion.newBuilder()
-                .setDigest(status.getDigest())
-                .setRuntime(status.getRuntime())
-                .setMemoryBytes(status.getMemoryBytes())
-                .build();
-    }
-
     /** Removes the replica that matches {@code status} from {@code known} and returns it, or adds a new one. */
     private ReadyReplica takeReplica(
             List<ReadyReplica> known, ModelRoute<P> route, ReplicaStatus status, Replica.Slots slots) {
         for (int index = 0; index < known.size(); index++) {
             Replica replica = known.get(index).replica;
             if (replica.model == route.model
-                    && replica.version.equals(getVersion(status))
+                    && replica.version.equals(RolloutRecords.getVersion(status))
                     && replica.slots.equals(slots)) {
                 return known.remove(index);
             }
@@ -232,7 +224,7 @@ public final class WorkerConnection<P> {
         ReadyReplica(ModelRoute<P> route, ReplicaStatus status, Replica.Slots slots) {
             this.route = route;
             ReplicaHealth health = new ReplicaHealth(route.model, route.recordReadyReplica(status), this);
-            replica = new Replica(route.model, workerId, getVersion(status), slots, health);
+            replica = new Replica(route.model, workerId, RolloutRecords.getVersion(status), slots, health);
         }
 
         @Override

@@ -113,7 +113,9 @@ final class WorkerSession<P> {
                         .setProbeId(probeId)
                         .setAttemptId(attemptId)
                         .setModel(replica.model.name)
-                        .setDigest(replica.digest)));
+                        .setDigest(replica.digest)
+                        .setRuntime(replica.version.getRuntime())
+                        .setMemoryBytes(replica.version.getMemoryBytes())));
     }
 
     void sendMessage(GatewayMessage.Builder message) {

@@ -158,7 +158,8 @@ class RolloutPropertyTest {
             List<String> digests = ModelSchema.listDigests(fixture.getPolicy());
             String active = getActiveDigest();
             String digest = random.nextBoolean() ? active : digests.get(random.nextInt(digests.size()));
-            if (proven.stream().anyMatch(other -> !other.equals(digest))) {
+            boolean acceptsSignature = getKind(active) == Kind.INCOMPATIBLE && digest.equals(proven.getLast());
+            if (!acceptsSignature && proven.stream().anyMatch(other -> !other.equals(digest))) {
                 fixture.revokeDigest(digest);
                 if (digest.equals(active)) {
                     checkReturn(digest);

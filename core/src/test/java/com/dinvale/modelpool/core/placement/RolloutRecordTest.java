@@ -152,4 +152,23 @@ class RolloutRecordTest {
 
         assertOnlyResultsOf("b", 5);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revocationAcceptsANewSignatureAndRevivesNoOlderDigest(boolean undone) {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollout("b", "complete");
+        if (undone) {
+            fixture.undoRollout();
+            fixture.waitForPhase("complete");
+        }
+        String serving = fixture.getPolicy().getActiveDigest();
+        pool.signaturesByDigest.put("c", RolloutFixture.createSignature("x", "renamed"));
+        finishRollout("c", "halted");
+
+        fixture.revokeDigest(serving);
+
+        assertOnlyResultsOf("c", 10);
+        assertThat(fixture.getRollout().phase()).isEqualTo("complete");
+    }
 }

@@ -120,6 +120,19 @@ class PoolChangeTest {
     }
 
     @Test
+    void storedDerivedMemoryOfAnUnchangedModelStays() {
+        applyModels(TRIAGE);
+        ModelPolicy stored = getTriage().toBuilder().setMemoryBytes(300).build();
+        state = ReplicatedState.parseState(state.message().toBuilder()
+                .setPolicy(state.policy().getPolicy().toBuilder().setModels(0, stored))
+                .build());
+
+        applyModels(TRIAGE);
+
+        assertThat(getTriage()).isEqualTo(stored);
+    }
+
+    @Test
     void onlyAChangeOfWhatReplicasRunMakesANewVersion() {
         applyModels(TRIAGE);
         String withCanary = TRIAGE.replace("[$A]", "[$A, $B], active_digest: $A, canary: {digest: $B, percent: 5}");

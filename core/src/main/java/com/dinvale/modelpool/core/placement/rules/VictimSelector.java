@@ -60,9 +60,8 @@ final class VictimSelector {
         WorkerSpec spec = occupancy.getWorker().getSpec();
         long missingBytes = request.version().getMemoryBytes() - spec.getMemoryBytes();
         int missingCount = 1 - spec.getMaxModels();
-        // A replica of the same digest with another runtime or memory cannot stay beside the new one.
-        Replica conflict = occupancy.findByDigest(
-                request.model().getName(), request.version().getDigest());
+
+        Replica conflict = occupancy.findConflict(request.model().getName(), request.version());
         if (conflict != null && (conflict.getModel() != request.model() || !isEvictable(conflict))) {
             return null;
         }

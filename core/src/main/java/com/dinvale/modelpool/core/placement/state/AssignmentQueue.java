@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.WOR
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
@@ -52,15 +53,17 @@ final class AssignmentQueue {
         getChanges(replica.getWorker(), urgent).replicas().add(replica);
     }
 
-    void addEviction(WorkerState worker, String model, String digest, Eviction.Cause cause) {
+    void addEviction(WorkerState worker, String model, ReplicaVersion version, Eviction.Cause cause) {
         Changes changes = getChanges(worker, true);
         changes.replicas()
                 .removeIf(replica -> replica.getModel().getName().equals(model)
-                        && replica.getDigest().equals(digest));
+                        && replica.getVersion().equals(version));
         changes.assignment()
                 .addEvictionsBuilder()
                 .setModel(model)
-                .setDigest(digest)
+                .setDigest(version.getDigest())
+                .setRuntime(version.getRuntime())
+                .setMemoryBytes(version.getMemoryBytes())
                 .setCause(cause);
     }
 

@@ -2,6 +2,8 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,10 +47,18 @@ public final class Occupancy {
         return findReplica(filter) != null;
     }
 
-    /** A worker holds at most one replica of a model's digest. */
-    public @Nullable Replica findByDigest(String modelName, String digest) {
+    /** Finds the replica that a worker's report names. */
+    public @Nullable Replica findByVersion(String modelName, ReplicaVersion reported) {
         return findReplica(replica -> replica.getModel().getName().equals(modelName)
-                && replica.getDigest().equals(digest));
+                && RolloutRecords.matchesVersion(reported, replica.getVersion()));
+    }
+
+    /** Finds the replica that cannot stay beside a new one of {@code version}. */
+    public @Nullable Replica findConflict(String modelName, ReplicaVersion version) {
+        return findReplica(replica -> replica.getModel().getName().equals(modelName)
+                && (worker.getSpec().getDistinguishesVersions()
+                        ? replica.getVersion().equals(version)
+                        : replica.getDigest().equals(version.getDigest())));
     }
 
     public int getSharedSlots() {

@@ -189,7 +189,10 @@ public final class Rollout {
             return next.build();
         }
         String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos));
-        failure = failure != null || stage == Stage.ROLLING ? failure : findBreakingChange();
+        if (failure == null && stage != Stage.ROLLING) {
+            failure = findBreakingChange();
+            getProgress(next).setIncompatible(failure != null);
+        }
         if (failure != null) {
             return recordHalt(next, failure);
         }

@@ -112,7 +112,7 @@ public final class StateWriter {
         }
         events.addEvent(PlacementEvent.Kind.EVICTION, replica, EventLog.formatKeyword(cause), message);
         state.detachReplica(replica);
-        assignments.addEviction(replica.getWorker(), name, replica.getDigest(), cause);
+        assignments.addEviction(replica.getWorker(), name, replica.getVersion(), cause);
     }
 
     public void applyPolicy(PolicySnapshot next, RolloutLedger ledger) {

@@ -16,6 +16,7 @@ import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -195,7 +196,14 @@ public final class WorkerTracker {
 
     private void applyFailure(WorkerState worker, ReplicaFailure failure) {
         long nowNanos = state.getNanos();
-        Replica replica = state.getOccupancy(worker).findByDigest(failure.getModel(), failure.getDigest());
+        Replica replica = state.getOccupancy(worker)
+                .findByVersion(
+                        failure.getModel(),
+                        ReplicaVersion.newBuilder()
+                                .setDigest(failure.getDigest())
+                                .setRuntime(failure.getRuntime())
+                                .setMemoryBytes(failure.getMemoryBytes())
+                                .build());
         PlacementEvent event = events.addEvent(
                 PlacementEvent.Kind.FAILURE,
                 worker.getId(),
@@ -243,7 +251,8 @@ public final class WorkerTracker {
             if (model != null && model.findArtifact(status.getDigest()) != null) {
                 missing.remove(applyStatus(occupancy, model, status));
             } else if (state.getPolicy().getRevision() >= Math.max(1, worker.getPolicyRevision())) {
-                assignments.addEviction(worker, status.getModel(), status.getDigest(), Eviction.Cause.NOT_APPROVED);
+                assignments.addEviction(
+                        worker, status.getModel(), RolloutRecords.getVersion(status), Eviction.Cause.NOT_APPROVED);
             }
         }
         missing.forEach(state::detachReplica);
@@ -260,7 +269,7 @@ public final class WorkerTracker {
                 .setRuntime(status.getRuntime().isEmpty() ? model.getPolicy().getRuntime() : status.getRuntime())
                 .setMemoryBytes(status.getMemoryBytes())
                 .build();
-        Replica replica = occupancy.findByDigest(status.getModel(), status.getDigest());
+        Replica replica = occupancy.findByVersion(status.getModel(), version);
         boolean known = replica != null && replica.getVersion().equals(version);
         if (replica == null || !known) {
             replica = new Replica(worker, model, version, state.getNanos());
