@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +170,30 @@ class GatewayPoolTest {
         world.time.advanceBy(5 * SECOND);
 
         assertThat(world.checker.failureReasons).containsExactly(Reason.POLICY_STALE);
+    }
+
+    @Test
+    @ExpectedFailure(
+            journal = "bug-isolated-worker-keeps-revoked-digest.md",
+            message = "replicas of the isolated worker")
+    void isolatedWorkerDropsARevokedDigest() {
+        startPoolWithWorkers();
+        WorkerNode isolated = world.workers.stream()
+                .filter(worker -> listModels(worker).contains(Operator.CRITICAL_MODEL))
+                .findFirst()
+                .orElseThrow();
+        world.nodes.forEach(node -> world.network.changeBlock(node, isolated, 1));
+
+        operator.revokeDigests(Operator.CRITICAL_MODEL, _ -> {});
+        world.time.advanceBy(30 * SECOND);
+
+        assertThat(listModels(isolated)).as("replicas of the isolated worker").doesNotContain(Operator.CRITICAL_MODEL);
+    }
+
+    private static List<String> listModels(WorkerNode worker) {
+        return Objects.requireNonNull(worker.getCore()).listReplicas().stream()
+                .map(ReplicaStatus::getModel)
+                .toList();
     }
 
     @Test

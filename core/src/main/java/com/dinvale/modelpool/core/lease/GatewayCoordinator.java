@@ -59,7 +59,7 @@ public final class GatewayCoordinator {
 
     private final GatewayPolicy policy;
     private final SilenceTracker silences = new SilenceTracker();
-    private final boolean resumed;
+
     private final long startNanos;
     private final ApprovalLease lease;
     private final QuotaManager quotas;
@@ -96,7 +96,7 @@ public final class GatewayCoordinator {
         this.host = host;
         clock = new ProcessClock(scheduler);
         startNanos = clock.getNanos();
-        resumed = stored.resumable();
+
         policy = new GatewayPolicy(stored, host, () -> reportToLeader(false));
         lease = new ApprovalLease(self, peers);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
@@ -239,24 +239,32 @@ public final class GatewayCoordinator {
         }
     }
 
-    public void onPeerMessage(PeerMessage message) {
+    /**
+     * Returns whether the sender of {@code message} is a peer. A process that the policy does not list may belong to a copy
+     * of this cluster, or use the id of a running gateway. Without a policy, this applies the one from the disk first.
+     */
+    public boolean admitPeer(PeerMessage message) {
         String clusterId = policy.getNewest().getClusterId();
         if (message.getGatewayId().equals(self.getId())
                 || (!clusterId.isEmpty()
                         && !message.getClusterId().isEmpty()
                         && !clusterId.equals(message.getClusterId()))) {
-            return;
+            return false;
         }
         if (getPolicy().getRevision() == 0 && !clusterId.isEmpty()) {
             applyPolicy(PolicyUpdate.newBuilder().setPolicy(policy.getNewest()).build());
         }
-        // A process that the policy does not list may belong to a copy of this cluster, or use the id of a running one.
         GatewayMember member = listedPeers.get(message.getGatewayId());
-        if (getPolicy().getRevision() != 0
-                && (member == null
-                        || !GatewayMembers.matchesProcess(member, message.getLinkAddress(), message.getStorageId()))) {
+        return getPolicy().getRevision() == 0
+                || (member != null
+                        && GatewayMembers.matchesProcess(member, message.getLinkAddress(), message.getStorageId()));
+    }
+
+    public void onPeerMessage(PeerMessage message) {
+        if (!admitPeer(message)) {
             return;
         }
+        GatewayMember member = listedPeers.get(message.getGatewayId());
         long nowNanos = quotas.expireShares();
         recordContact(nowNanos);
         lastPeerNanos = nowNanos;
@@ -349,7 +357,7 @@ public final class GatewayCoordinator {
     private void onTick() {
         long nowNanos = clock.getNanos();
         quotas.onTick();
-        if (resumed && nowNanos - startNanos > THRESHOLDS.resumeNanos()) {
+        if (policy.isResumable() && nowNanos - startNanos > THRESHOLDS.resumeNanos()) {
             lease.tryResume();
         }
         lease.renewByMajority(nowNanos);
@@ -439,7 +447,7 @@ public final class GatewayCoordinator {
                         .setClusterId(policy.getAppliedVersion().getClusterId())
                         .setLinkAddress(self.getLinkAddress())
                         .setStorageId(self.getStorageId())
-                        .setResumed(resumed)
+                        .setResumed(policy.isResumable())
                         .setIncarnation(incarnation)
                         .setSequence(++sequence)
                         .setClockNanos(nowNanos)

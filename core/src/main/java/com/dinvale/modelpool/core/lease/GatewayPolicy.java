@@ -48,6 +48,10 @@ final class GatewayPolicy {
         return storedRevision;
     }
 
+    boolean isResumable() {
+        return resumable;
+    }
+
     PolicyUpdate createUpdate(long baseRevision) {
         return applied.createUpdate(baseRevision == previous.getRevision() ? previous : PolicySnapshot.NONE);
     }

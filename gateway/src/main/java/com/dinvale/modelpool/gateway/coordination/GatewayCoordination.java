@@ -68,7 +68,12 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             List<Address> controllers,
             RoutingOptions options) {
         grpcPorts.put(settings.id(), grpcPort);
-        mesh = new GatewayMesh(transport, settings.getListenAddress(linkPort), this::onPeerMessage, this::isInContact);
+        mesh = new GatewayMesh(
+                transport,
+                settings.getListenAddress(linkPort),
+                this::admitPeer,
+                this::onPeerMessage,
+                this::isInContact);
         loop = transport.getLoop();
         store = new PolicyStore(settings.dataDirectory().resolve("policy-" + settings.id()));
         String linkAddress = settings.getAdvertisedAddress(mesh.getPort()).toString();
@@ -190,6 +195,10 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         leaderLink.close();
         mesh.close();
         store.close();
+    }
+
+    private boolean admitPeer(PeerMessage message) {
+        return coordinator.admitPeer(message);
     }
 
     private void onPeerMessage(PeerMessage message) {

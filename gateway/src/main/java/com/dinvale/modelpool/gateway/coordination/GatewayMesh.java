@@ -25,6 +25,7 @@ final class GatewayMesh implements AutoCloseable {
     private record DialedPeer(String address, Connection connection, PersistentLink<PeerMessage, PeerMessage> link) {}
 
     private final Transport transport;
+    private final Predicate<PeerMessage> peerFilter;
     private final Consumer<PeerMessage> receiver;
     private final Transport.Listener listener;
     private final Scheduler.Timer checker;
@@ -33,8 +34,14 @@ final class GatewayMesh implements AutoCloseable {
     private final Set<Connection> openConnections = new HashSet<>();
 
     /** {@code isInContact} says whether messages pass in both directions between this gateway and the given one. */
-    GatewayMesh(Transport transport, Address address, Consumer<PeerMessage> receiver, Predicate<String> isInContact) {
+    GatewayMesh(
+            Transport transport,
+            Address address,
+            Predicate<PeerMessage> peerFilter,
+            Consumer<PeerMessage> receiver,
+            Predicate<String> isInContact) {
         this.transport = transport;
+        this.peerFilter = peerFilter;
         this.receiver = receiver;
         listener = PROTOCOL.listen(transport, address, () -> new Connection(null));
         checker = transport.getLoop().scheduleRepeating(CHECK_INTERVAL_NANOS, () -> closeSilentLinks(isInContact));
@@ -117,6 +124,10 @@ final class GatewayMesh implements AutoCloseable {
 
         @Override
         public void onMessage(PeerMessage message, ByteBuf payload) {
+            // A process that only has a peer's id must not replace that peer's link.
+            if (!peerFilter.test(message)) {
+                return;
+            }
             if (gatewayId == null) {
                 gatewayId = message.getGatewayId();
                 Connection replaced = acceptedConnections.put(gatewayId, this);
