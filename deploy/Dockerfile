@@ -5,7 +5,7 @@ ENV PATH=/opt/modelpool/bin:$PATH MODELPOOL_DATA_DIR=/var/lib/modelpool MODELPOO
 RUN useradd --system --uid 10001 modelpool && install --directory --owner modelpool /var/lib/modelpool /opt/modelpool/cache
 # A container that is not root gets an added capability only through a file that has it too.
 RUN apt-get update && apt-get install --yes --no-install-recommends libcap2-bin && rm -r /var/lib/apt/lists \
-  && cp /usr/bin/setpriv /usr/local/bin/setpriv-nice && setcap cap_sys_nice=p /usr/local/bin/setpriv-nice
+  && cp /usr/bin/setpriv /usr/local/bin/setpriv-nice && setcap cap_sys_nice,cap_ipc_lock=p /usr/local/bin/setpriv-nice
 USER 10001
 RUN modelpool train
 ENTRYPOINT ["modelpool"]

@@ -21,9 +21,10 @@ spec:
       containers:
         - name: worker
           image: modelpool
-          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [SYS_NICE]}}
-          # Ranks the event loop and critical models above other threads. Where policy forbids SYS_NICE, remove both.
-          command: [setpriv-nice, --inh-caps=+sys_nice, --ambient-caps=+sys_nice, modelpool]
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [SYS_NICE, IPC_LOCK]}}
+          # Ranks the event loop and critical models above other threads, and locks the pages of verified files.
+          # Where policy forbids a capability, remove it from both lines.
+          command: [setpriv-nice, "--inh-caps=+sys_nice,+ipc_lock", "--ambient-caps=+sys_nice,+ipc_lock", modelpool]
           args:
             - worker
             - --id=$(POD_NAME)
@@ -40,8 +41,8 @@ spec:
             - {name: http, containerPort: 8200}
             - {name: link, containerPort: 8201}
             - {name: artifact, containerPort: 8202}
-          readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2}
-          livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30}
+          readinessProbe: {httpGet: {path: /v2/health/ready, port: http, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
+          livenessProbe: {httpGet: {path: /v2/health/live, port: http, scheme: HTTPS}, initialDelaySeconds: 30, timeoutSeconds: 5}
           # With the static CPU manager, four CPUs of two hardware threads per core are two slots.
           resources: {requests: {cpu: "4", memory: 4Gi}, limits: {cpu: "4", memory: 4Gi}}
           volumeMounts:

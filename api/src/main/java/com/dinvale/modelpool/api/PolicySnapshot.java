@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,13 @@ public final class PolicySnapshot {
             }
         }
         return next.getRevision() < getRevision() || isForeign(next.policy) ? this : next;
+    }
+
+    public List<String> listApprovingModels(String digest) {
+        return policy.getModelsList().stream()
+                .map(ModelPolicy::getName)
+                .filter(name -> findApproval(name, digest) != null)
+                .toList();
     }
 
     private boolean isForeign(Policy other) {

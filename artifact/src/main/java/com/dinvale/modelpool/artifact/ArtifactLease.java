@@ -18,6 +18,9 @@ public interface ArtifactLease {
      */
     CompletableFuture<VerifiedImage> loadImage(Runnable threadInitializer);
 
+    /** Returns a value that keeps changing between calls, unless the transfer loop or the verification is blocked. */
+    long sampleProgress();
+
     /** Invalidates the path of the image. Its memory is freed unless a process has opened or mapped it. */
     void releaseImage();
 

@@ -130,6 +130,10 @@ public final class ModelMain {
         switch (error) {
             case InvalidInputException e ->
                 channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
+            case UnpackedArchive.DiskFullException e ->
+                channel.setReply(
+                        ModelProtocol.DISK_FULL,
+                        ByteBuffer.allocate(Long.BYTES).putLong(e.neededBytes).array());
             case OutOfMemoryError e -> channel.setTextReply(ModelProtocol.OUT_OF_MEMORY, "");
             default -> channel.setTextReply(ModelProtocol.FAILED, error.toString());
         }

@@ -18,6 +18,9 @@ public final class ModelProtocol {
     /** What a runtime may add to the model's memory: heap, compiled code and thread stacks, or an interpreter. */
     public static final long RUNTIME_HEADROOM_BYTES = 64 << 20;
 
+    /** The limit of a loaded ONNX model is higher by this much, which its requests must leave to the JVM. */
+    public static final long JVM_RESERVE_BYTES = 32 << 20;
+
     /** A request exists as a frame, as tensors, as outputs and as a reply. */
     public static final int REQUEST_COPY_COUNT = 4;
 
@@ -77,6 +80,9 @@ public final class ModelProtocol {
 
     /** To the process: start another request thread. A thread exits when its connection closes. */
     public static final byte ADD_THREAD = 12;
+
+    /** From the process: a load has failed, because the disk lacks room for this 8-byte number of bytes. */
+    public static final byte DISK_FULL = 13;
 
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -35,7 +34,7 @@ public enum ModelRuntime {
         if (this == SYNTHETIC || !UnpackedArchive.isArchive(request.artifact())) {
             return null;
         }
-        Path directory = Files.createDirectory(request.directory()).resolve("files");
+        Path directory = request.directory().resolve("files");
         return new UnpackedArchive(request.artifact(), directory, request.memoryBytes());
     }
 

@@ -24,12 +24,14 @@ final class OnnxModel implements Model {
     private final long allocator;
     private final long session;
     private final Signature signature;
+    private final MemoryMonitor memoryMonitor;
 
     OnnxModel(Path artifact) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             allocator = OrtFunction.GET_DEFAULT_ALLOCATOR.query(arena);
             session = createSession(artifact, arena);
             signature = readSignature(arena);
+            memoryMonitor = new MemoryMonitor();
         } catch (InvalidInputException | OperationFailedException e) {
             String advice = String.valueOf(e.getMessage()).contains("External data")
                     ? "; push a ZIP archive of the model and its external weights"
@@ -120,8 +122,10 @@ final class OnnxModel implements Model {
             MemorySegment outputValues = arena.allocate(JAVA_LONG, outputNames.size());
             long options = OrtFunction.CREATE_RUN_OPTIONS.query(arena);
             // ONNX Runtime checks for a termination between operators, also within loops.
-            control.setCancelHandler(() -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options));
-            try {
+            Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
+            control.setCancelHandler(stopAction);
+            MemoryMonitor.Registration registration = memoryMonitor.registerRequest(stopAction);
+            try (registration) {
                 control.throwIfCancelled();
                 OrtFunction.RUN.call(
                         session,
@@ -132,6 +136,11 @@ final class OnnxModel implements Model {
                         allocateNames(outputNames, arena),
                         outputNames.size(),
                         outputValues.address());
+            } catch (InvalidInputException | OperationFailedException e) {
+                if (registration.hasExceededMemory()) {
+                    throw new OutOfMemoryError(e.getMessage());
+                }
+                throw e;
             } finally {
                 control.setCancelHandler(null);
                 OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,16 +37,33 @@ final class UnpackedArchive {
 
     private static final byte[] MAGIC = {'P', 'K', 3, 4};
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final int DISK_BLOCK_BYTES = 4096;
     private static final Set<PosixFilePermission> READ_AND_EXECUTE = PosixFilePermissions.fromString("r-x------");
 
     private final Path directory;
     private final ArchiveVerifier verifier;
 
+    /** The disk has no room for the files. */
+    static final class DiskFullException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final long neededBytes;
+
+        DiskFullException(long neededBytes, IOException cause) {
+            super(cause);
+            this.neededBytes = neededBytes;
+        }
+    }
+
     /** {@code directory} must not exist. */
     UnpackedArchive(Path archive, Path directory, long memoryBytes) throws IOException {
-        this.directory = Files.createDirectory(directory).toRealPath();
+        long neededBytes = 0;
         try (ZipFile zip = new ZipFile(archive.toFile())) {
             checkLimits(zip, memoryBytes);
+            neededBytes = zip.stream()
+                    .mapToLong(entry -> entry.getSize() + DISK_BLOCK_BYTES)
+                    .sum();
+            this.directory = Files.createDirectories(directory).toRealPath();
             for (Iterator<? extends ZipEntry> entries = zip.stream().iterator(); entries.hasNext(); ) {
                 extractEntry(zip, entries.next());
             }
@@ -54,6 +72,8 @@ final class UnpackedArchive {
             checkContents(zip);
         } catch (ZipException e) {
             throw new InvalidInputException("the artifact is not a valid ZIP archive: " + e.getMessage(), e);
+        } catch (IOException e) {
+            throw new File(".").getUsableSpace() < neededBytes ? new DiskFullException(neededBytes, e) : e;
         }
     }
 

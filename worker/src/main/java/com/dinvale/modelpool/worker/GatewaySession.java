@@ -1,8 +1,10 @@
 package com.dinvale.modelpool.worker;
 
 import com.dinvale.modelpool.api.proto.GatewayMessage;
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.GatewayOutput;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.transport.link.Link;
 import com.dinvale.modelpool.transport.link.LinkListener;
@@ -41,9 +43,18 @@ final class GatewaySession implements LinkListener<GatewayMessage, WorkerMessage
         if (mainLink) {
             readiness.onLinkOpened();
         }
-        session = endpoint.openSession((message, payload) -> {
-            if (mainLink || !message.hasReplicaTable()) {
-                link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER);
+        session = endpoint.openSession(new GatewayOutput<>() {
+            @Override
+            public void send(WorkerMessage message, @Nullable ByteBuf payload) {
+                if (mainLink || !message.hasReplicaTable()) {
+                    link.send(message, payload != null ? payload : Unpooled.EMPTY_BUFFER);
+                }
+            }
+
+            @Override
+            public boolean isBackedUp(Priority priority) {
+                // On the main link, a critical model's small results overtake the large ones of others.
+                return link.isBackedUp() && !(mainLink && priority == Priority.CRITICAL);
             }
         });
     }

@@ -32,6 +32,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     }
 
     @Override
+    public void cancelPrefetch(String digest) {
+        artifacts.cancelPrefetch(digest);
+    }
+
+    @Override
     public Instance<ByteBuf> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
         ArtifactLease lease = artifacts.acquire(artifact, model.getPriority());
@@ -39,6 +44,16 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
             @Override
             public CompletableFuture<VerifiedImage> loadImage() {
                 return lease.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
+            }
+
+            @Override
+            public long sampleProgress() {
+                return lease.sampleProgress();
+            }
+
+            @Override
+            public void freeDiskSpace(long byteCount) {
+                artifacts.freeDiskSpace(byteCount);
             }
 
             @Override

@@ -102,7 +102,7 @@ public final class WorkerNode implements RunningNode {
         isolation.registerJvmThreads();
         bulkLoop.execute(isolation::registerLoaderThread);
         if (node.security().getCredentials() != null) {
-            Transport.runOnHandshakeThread(isolation::registerLoaderThread);
+            Transport.runOnHandshakeThread(isolation::registerHandshakeThread);
         }
         artifacts = new WorkerArtifacts(
                 node,
@@ -246,7 +246,8 @@ public final class WorkerNode implements RunningNode {
                     .setNodeId(node.id())
                     .setIncarnation(incarnation)
                     .setClusterId(core.getPolicy().getPolicy().getClusterId())
-                    .setPolicyVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy())).setWorker(spec)
+                    .setPolicyVersion(PolicyLineage.getVersion(core.getPolicy().getPolicy()))
+                    .setWorker(spec)
                     .build();
         }
 

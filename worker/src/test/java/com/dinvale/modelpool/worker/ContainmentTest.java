@@ -227,4 +227,29 @@ class ContainmentTest {
         return Integer.parseInt(Files.readString(Path.of("/proc/" + process.pid() + "/oom_score_adj"))
                 .strip());
     }
+
+    private CompletableFuture<Reply> sendRowLoop(long rowCount) {
+        ByteBuffer count =
+                ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(0, rowCount);
+        return worker.sendRequest("loop", new Tensor("count", DataType.INT64, new long[0], count), createShape(32));
+    }
+
+    @Test
+    void requestThatExceedsTheMemoryInSmallAllocationsFailsAlone() throws IOException {
+        worker.loadModel(WorkerFixture.createModel("loop", OnnxModels.writeRowLoop(directory.resolve("loop")))
+                .setRuntime("onnx")
+                .setMemoryBytes(32 << 20));
+
+        for (int count = 0; count < 20; count++) {
+            CompletableFuture<Reply> excessive = sendRowLoop(1 << 18);
+            while (!excessive.isDone()) {
+                assertThat(sendRowLoop(10).join().message().getCompleted().getStatus())
+                        .isNotEqualTo(Completed.Status.INVALID_INPUT);
+            }
+
+            assertThat(excessive.join().message().getCompleted().getErrorMessage())
+                    .isEqualTo("the request needs more than the model's memory of 32MiB");
+            assertThat(sendRowLoop(10).join().outputs()).hasSize(1);
+        }
+    }
 }

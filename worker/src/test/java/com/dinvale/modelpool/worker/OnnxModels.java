@@ -11,6 +11,8 @@ import java.nio.file.Path;
 final class OnnxModels {
     private static final int FLOAT = 1;
     private static final int INT64 = 7;
+    private static final int BOOL = 9;
+    private static final int GRAPH = 5;
 
     private OnnxModels() {}
 
@@ -37,6 +39,29 @@ final class OnnxModels {
                         5, encode(1, 1, 2, FLOAT, 8, "weight", 13, encode(1, "location", 2, weightsName), 14, 1),
                         11, encode(1, "x", 2, floats),
                         12, encode(1, "y", 2, floats)));
+    }
+
+    /** The model collects {@code count} rows of the INT64 {@code shape} in a loop, each in an allocation of its own. */
+    static Path writeRowLoop(Path file) throws IOException {
+        ByteString floats = encode(1, encode(1, FLOAT));
+        ByteString integer = encode(1, encode(1, INT64, 2, encode()));
+        ByteString flag = encode(1, encode(1, BOOL, 2, encode()));
+        ByteString body = encode(
+                1, encode(1, "proceed", 2, "again", 4, "Identity"),
+                1, encode(1, "shape", 2, "row", 4, "ConstantOfShape"),
+                2, "step",
+                11, encode(1, "index", 2, integer),
+                11, encode(1, "proceed", 2, flag),
+                12, encode(1, "again", 2, flag),
+                12, encode(1, "row", 2, floats));
+        ByteString graph = encode(
+                1, encode(1, "count", 1, "", 2, "rows", 4, "Loop", 5, encode(1, "body", 6, body, 20, GRAPH)),
+                1, encode(1, "rows", 2, "sum", 4, "ReduceSum"),
+                2, "loop",
+                11, encode(1, "count", 2, integer),
+                11, encode(1, "shape", 2, encode(1, encode(1, INT64, 2, encode(1, encode(1, 2))))),
+                12, encode(1, "sum", 2, floats));
+        return writeModel(file, graph);
     }
 
     private static Path writeModel(Path file, ByteString graph) throws IOException {

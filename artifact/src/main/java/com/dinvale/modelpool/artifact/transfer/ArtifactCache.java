@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ArtifactCache implements Closeable {
     private static final String LAYOUT = "v1";
 
+    /** Unused artifacts leave this much of the disk to model processes, for ONNX Runtime's library and temporary files. */
+    private static final long DISK_HEADROOM_BYTES = 64 << 20;
+
     private final Path directory;
     private final long capacityBytes;
     private final Predicate<String> inUse;
@@ -113,9 +116,19 @@ final class ArtifactCache implements Closeable {
             throw new IOException("the disk of " + directory + " is full: the artifact has " + sizeBytes
                     + " bytes, and " + Math.max(0, freeBytes + evictableBytes) + " can be made free");
         }
-        long targetBytes = Math.min(capacityBytes, usedBytes + freeBytes) - sizeBytes;
+        long targetBytes = Math.min(capacityBytes, usedBytes + freeBytes - DISK_HEADROOM_BYTES) - sizeBytes;
         while (usedBytes > targetBytes && evictEntry()) {}
         return addEntry(new CacheEntry(directory, digest, sizeBytes, false));
+    }
+
+    /** Evicts entries until the disk has room for {@code byteCount} bytes, or all that remain are in use. */
+    void freeDiskSpace(long byteCount) {
+        long unwrittenBytes = entries.values().stream()
+                .mapToLong(CacheEntry::getUnwrittenBytes)
+                .sum();
+        long targetBytes =
+                usedBytes + directory.toFile().getUsableSpace() - unwrittenBytes - DISK_HEADROOM_BYTES - byteCount;
+        while (usedBytes > targetBytes && evictEntry()) {}
     }
 
     /** Evicts one entry, if possible one that no peer is reading. Returns false if all are in use. */

@@ -52,6 +52,7 @@ final class ImageLoad {
     private final ThreadPoolExecutor threads;
     private final Set<Integer> writtenChunks = ConcurrentHashMap.newKeySet();
     private final AtomicInteger backlog = new AtomicInteger();
+    private final AtomicInteger verifiedBlockCount = new AtomicInteger();
     private CompletableFuture<?> pendingWork = CompletableFuture.completedFuture(null);
     private volatile @Nullable LeasedFile leasedFile;
 
@@ -159,6 +160,11 @@ final class ImageLoad {
     }
 
     private CompletableFuture<VerifiedImage> verifyFile(Path file, ChunkManifest manifest) {
+        LeasedFile verified = leasedFile;
+        if (verified != null) {
+            // An earlier read has succeeded since this one was queued.
+            return CompletableFuture.completedFuture(verified.toImage());
+        }
         LeasedFile leased = isMappable() ? LeasedFile.tryAcquire(file) : null;
         leasedFile = leased;
         AtomicInteger nextIndex = new AtomicInteger();
@@ -221,6 +227,7 @@ final class ImageLoad {
                 index < manifest.getChunkCount() && !result.isDone();
                 index = nextIndex.getAndAdd(chunksPerBlock)) {
             visitor.visitBlock(index, Math.min(index + chunksPerBlock, manifest.getChunkCount()));
+            verifiedBlockCount.incrementAndGet();
         }
     }
 
@@ -262,6 +269,10 @@ final class ImageLoad {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    int getVerifiedBlockCount() {
+        return verifiedBlockCount.get();
     }
 
     boolean isDone() {

@@ -123,6 +123,17 @@ public final class TransferEngine {
         }
     }
 
+    /** A fetch has timeouts of its own, so it makes progress whenever this loop runs. */
+    public long sampleProgress(String digest, CompletableFuture<VerifiedImage> image) {
+        Demand demand = demands.get(digest);
+        ImageLoad load = demand == null || demand.fetch != null ? null : demand.images.get(image);
+        return load == null ? loop.getNanos() : load.getVerifiedBlockCount();
+    }
+
+    public void freeDiskSpace(long byteCount) {
+        cache.freeDiskSpace(byteCount);
+    }
+
     private void updateResidentFiles() {
         List<CacheEntry> entries = cache.listServableEntries().stream()
                 .filter(entry ->
@@ -139,6 +150,13 @@ public final class TransferEngine {
             prefetches.put(digest, lease);
             lease.whenCompleteAsync((file, cause) -> endPrefetch(digest, lease), loop);
             addLease(artifact, FetchPriority.PREFETCH, lease);
+        }
+    }
+
+    public void cancelPrefetch(String digest) {
+        CompletableFuture<Path> lease = prefetches.get(digest);
+        if (lease != null) {
+            endPrefetch(digest, lease);
         }
     }
 

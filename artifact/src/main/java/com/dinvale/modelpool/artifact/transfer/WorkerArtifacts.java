@@ -74,6 +74,15 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
         submitTask(() -> engine.prefetchArtifact(artifact));
     }
 
+    public void cancelPrefetch(String digest) {
+        submitTask(() -> engine.cancelPrefetch(digest));
+    }
+
+    /** Evicts unused artifacts until the disk has room for {@code byteCount} bytes of other files. */
+    public void freeDiskSpace(long byteCount) {
+        submitTask(() -> engine.freeDiskSpace(byteCount));
+    }
+
     /** Limits prefetches to {@code idleCpus}, and other transfers that are not critical to {@code spareCpus}. */
     public void setSpareCpus(double spareCpus, double idleCpus) {
         engine.setSpareCpus(spareCpus, idleCpus);
@@ -125,6 +134,7 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
 
         private final CompletableFuture<Path> file = forwardToWorkerLoop(fetched);
         private boolean released;
+        private volatile long progress;
 
         Lease(String digest) {
             this.digest = digest;
@@ -162,6 +172,13 @@ public final class WorkerArtifacts implements MeterBinder, AutoCloseable {
                 }
             });
             return forwardToWorkerLoop(image);
+        }
+
+        @Override
+        public long sampleProgress() {
+            long previous = progress;
+            submitTask(() -> progress = engine.sampleProgress(digest, image));
+            return previous;
         }
 
         @Override

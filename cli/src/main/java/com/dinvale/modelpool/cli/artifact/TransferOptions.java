@@ -67,7 +67,10 @@ public final class TransferOptions extends StoreOptions {
                 port,
                 bytesPerSecond,
                 scheme,
-                cacheBytes != null ? cacheBytes : DEFAULT_CACHE_TO_MEMORY_RATIO * workerMemoryBytes,
+                cacheBytes != null
+                        ? cacheBytes
+                        : DEFAULT_CACHE_TO_MEMORY_RATIO
+                                * Math.min(workerMemoryBytes, Long.MAX_VALUE / DEFAULT_CACHE_TO_MEMORY_RATIO),
                 !cacheDisabled,
                 !pacingDisabled,
                 !leavesDisabled);

@@ -1,18 +1,27 @@
 package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.PolicyExcerpt;
 import com.dinvale.modelpool.api.proto.WorkerReport;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the policy excerpts for one session of one worker. Each names every model that the worker can have when it
- * arrives: those of the last report, and those of the assignments that the report does not reflect.
+ * arrives: those of the last report, and those of the assignments that the report does not reflect. It also names the
+ * models of the latest prefetches, so that a revocation cancels them.
  */
 public final class ExcerptFeed {
+    /** Far more than a worker runs at once. */
+    private static final int MAX_PREFETCH_COUNT = 8;
+
+    private final Deque<List<String>> prefetchedModels = new ArrayDeque<>();
     private final Set<String> modelNames = new LinkedHashSet<>();
     private Assignment lastAssignment = Assignment.getDefaultInstance();
     private long sentRevision;
@@ -23,6 +32,7 @@ public final class ExcerptFeed {
         if (report.getAssignmentTerm() == lastAssignment.getTerm()
                 && report.getAssignmentSequence() >= lastAssignment.getSequence()) {
             modelNames.clear();
+            prefetchedModels.forEach(modelNames::addAll);
         }
         report.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
     }
@@ -39,6 +49,13 @@ public final class ExcerptFeed {
     /** Returns {@code assignment} with the excerpt that the worker needs to carry it out. */
     public Assignment attachExcerpt(Assignment assignment, PolicySnapshot policy) {
         lastAssignment = assignment;
+        for (ApprovedArtifact artifact : assignment.getPrefetchesList()) {
+            if (prefetchedModels.size() == MAX_PREFETCH_COUNT) {
+                prefetchedModels.remove();
+            }
+            prefetchedModels.add(policy.listApprovingModels(artifact.getDigest()));
+            modelNames.addAll(prefetchedModels.getLast());
+        }
         assignment.getReplicasList().forEach(replica -> modelNames.add(replica.getModel()));
         return assignment.toBuilder()
                 .setPolicyExcerpt(policy.createExcerpt(modelNames))

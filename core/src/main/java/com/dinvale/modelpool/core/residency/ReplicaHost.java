@@ -18,6 +18,9 @@ public interface ReplicaHost<P> {
     /** Starts fetching {@code artifact} into the cache. A host without a cache does nothing. */
     default void prefetchArtifact(ApprovedArtifact artifact) {}
 
+    /** Has no effect if the prefetch has ended. */
+    default void cancelPrefetch(String digest) {}
+
     /** One replica's artifact and process. */
     interface Instance<P> extends ReplicaExecutor<P> {
         /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */

@@ -139,7 +139,6 @@ final class Residency<P> {
                         .thenComparingInt(desired -> -desired.getReplicaClassValue()))
                 .toList()
                 .forEach(desired -> applyDesired(desired, policy));
-        assignment.getPrefetchesList().forEach(host::prefetchArtifact);
     }
 
     private @Nullable Replica findReplica(DesiredReplica desired) {
@@ -175,6 +174,7 @@ final class Residency<P> {
                 replica.startServing(replica.slotReplica.getServiceNanos());
             } else {
                 if (replica != null) {
+                    slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_READY);
                     replica.stop("the replica was loaded again");
                 }
                 replica = new Replica(model, artifact, desired.getReplicaClass());

@@ -43,6 +43,7 @@ public final class WorkerCore<P> {
     private final SlotScheduler<P> slots;
     private final DispatchEndpoint<P> endpoint;
     private final Residency<P> residency;
+    private final Prefetches prefetches;
     private final Queue<ReplicaFailure> unreportedFailures = new ArrayDeque<>();
     private final Map<String, ModelRouting> routingsByModel = new TreeMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
@@ -60,6 +61,7 @@ public final class WorkerCore<P> {
         this.workerId = workerId;
         this.spec = spec;
         this.leader = leader;
+        prefetches = new Prefetches(host);
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
         endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
@@ -124,6 +126,7 @@ public final class WorkerCore<P> {
         policy = next;
         if (newer) {
             residency.applyPolicy(policy);
+            prefetches.applyPolicy(policy, excerpt.getAbsentModelsList());
             publishChanges();
             leader.onPolicyApplied();
         }
@@ -139,6 +142,7 @@ public final class WorkerCore<P> {
             assignmentSequence = assignment.getSequence();
             assignment.getRoutingsList().forEach(routing -> routingsByModel.put(routing.getModel(), routing));
             residency.applyAssignment(assignment, policy);
+            assignment.getPrefetchesList().forEach(artifact -> prefetches.startPrefetch(artifact, policy));
             publishChanges();
         }
     }

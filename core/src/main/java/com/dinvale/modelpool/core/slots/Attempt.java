@@ -108,6 +108,9 @@ abstract class Attempt<P> {
         state = next;
     }
 
+    /** Returns whether the link on which the result would return has no room for it. */
+    abstract boolean isOutputBackedUp();
+
     /** The attempt has been handed to the model process, or is queued and expected to start in {@code waitNanos}. */
     abstract void onAccepted(long waitNanos);
 

@@ -260,6 +260,11 @@ public final class DispatchEndpoint<P> {
             }
 
             @Override
+            boolean isOutputBackedUp() {
+                return output.isBackedUp(replica.priority);
+            }
+
+            @Override
             void onAccepted(long waitNanos) {
                 if (dispatch.getMode() != DispatchMode.QUEUE) {
                     sendMessage(

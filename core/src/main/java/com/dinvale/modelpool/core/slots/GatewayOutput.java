@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.slots;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -7,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface GatewayOutput<P> {
     /** Takes ownership of {@code payload}. */
     void send(WorkerMessage message, @Nullable P payload);
+
+    /** Returns whether results wait for the network, so that more of them would only fill the worker's memory. */
+    default boolean isBackedUp(Priority priority) {
+        return false;
+    }
 }

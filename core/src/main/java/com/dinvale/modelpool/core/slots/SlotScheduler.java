@@ -180,6 +180,10 @@ public final class SlotScheduler<P> {
             attempt.refuse(Refused.Cause.EXPIRED, 0);
             return;
         }
+        if (attempt.isOutputBackedUp()) {
+            attempt.refuse(Refused.Cause.BUSY, 0);
+            return;
+        }
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
         Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
@@ -325,8 +329,9 @@ public final class SlotScheduler<P> {
         Attempt<P> attempt = Objects.requireNonNull(replica.findNextAttempt(slot.owner == null));
         if (attempt.getState() == Attempt.State.QUEUED) {
             dequeueAttempt(replica, attempt);
-            if (attempt.isExpired(scheduler.getNanos())) {
-                attempt.refuse(Refused.Cause.EXPIRED, 0);
+            boolean expired = attempt.isExpired(scheduler.getNanos());
+            if (expired || attempt.isOutputBackedUp()) {
+                attempt.refuse(expired ? Refused.Cause.EXPIRED : Refused.Cause.BUSY, 0);
                 attempt.end(scheduler.getNanos());
                 return true;
             }

@@ -152,7 +152,9 @@ public final class Tracker {
             suspectPeer(address);
         }
         if (request.getCurrentPeersCount() > 0) {
+            boolean leaf = repeated ? fetch.leaf : fetch.prefersLeaf();
             clearSources(fetch);
+            fetch.leaf = leaf;
             for (String address : request.getCurrentPeersList()) {
                 addSource(fetch, address);
             }

@@ -31,8 +31,10 @@ public final class Link<S extends MessageLite> {
     static final byte FRAGMENT = 1;
     static final byte LAST_FRAGMENT = 2;
 
-    /** A peer that lets more than this accumulate does not read, and loses its link. */
+    /** A peer that lets more than this accumulate loses its link, unless it is reading large messages. */
     private static final long MAX_PENDING_BYTES = 2L * MAX_MESSAGE_BYTES;
+
+    private static final long STALL_TIMEOUT_SECONDS = 2;
 
     /** On a payload link nothing overtakes, so a fragment only bounds the time before the loop serves other links. */
     private static final int PAYLOAD_LINK_FRAGMENT_BYTES = 256 << 10;
@@ -47,7 +49,9 @@ public final class Link<S extends MessageLite> {
     private final @Nullable Priority payloadPriority;
     private final Queue<QueuedBody> largeBodies = new ArrayDeque<>(1);
     private final Runnable flushTask = this::flushWrites;
-    private long largeBodyBytes;
+    private final AtomicLong largeBodyBytes = new AtomicLong();
+    private long sentFragmentCount;
+    private boolean stallCheckScheduled;
     private final AtomicLong fragmentByteCount = new AtomicLong();
     private boolean flushScheduled;
     private boolean closing;
@@ -91,7 +95,8 @@ public final class Link<S extends MessageLite> {
                     .writeBytes(header);
             ByteBuf owner = channel.alloc().compositeDirectBuffer(2).addComponents(true, head, payload);
             largeBodies.add(new QueuedBody(message, Unpooled.wrappedBuffer(owner.nioBuffers()), owner));
-            largeBodyBytes += bodyBytes;
+            largeBodyBytes.addAndGet(bodyBytes);
+            scheduleStallCheck();
         } else {
             ByteBuf frame = startFrame(channel.alloc(), bodyBytes)
                     .writeInt(header.length)
@@ -113,7 +118,7 @@ public final class Link<S extends MessageLite> {
             QueuedBody queued = bodies.next();
             if (queued.body().readerIndex() == 0 && queued.message().equals(message)) {
                 bodies.remove();
-                largeBodyBytes -= queued.body().readableBytes();
+                largeBodyBytes.addAndGet(-queued.body().readableBytes());
                 queued.owner().release();
                 writeMessage(substitute, Unpooled.EMPTY_BUFFER);
                 return;
@@ -139,10 +144,35 @@ public final class Link<S extends MessageLite> {
 
     /** Returns whether the link is open and has room for {@code byteCount} more bytes; closes it if it has none. */
     private boolean acceptBytes(int byteCount) {
-        if (getPendingBytes() + byteCount > MAX_PENDING_BYTES) {
+        if (getPendingBytes() - largeBodyBytes.get() + byteCount > MAX_PENDING_BYTES) {
             close();
         }
         return !closing && !closedLocally;
+    }
+
+    private void scheduleStallCheck() {
+        if (stallCheckScheduled || largeBodyBytes.get() <= MAX_PENDING_BYTES) {
+            return;
+        }
+        stallCheckScheduled = true;
+        long earlierCount = sentFragmentCount;
+        channel.eventLoop()
+                .schedule(
+                        () -> {
+                            stallCheckScheduled = false;
+                            if (sentFragmentCount == earlierCount) {
+                                close();
+                            } else {
+                                scheduleStallCheck();
+                            }
+                        },
+                        STALL_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    /** Returns whether so many large messages wait that the sender should produce no more. Any thread may call this. */
+    public boolean isBackedUp() {
+        return largeBodyBytes.get() > MAX_MESSAGE_BYTES;
     }
 
     private static ByteBuf startFrame(ByteBufAllocator allocator, int bodyBytes) {
@@ -154,7 +184,7 @@ public final class Link<S extends MessageLite> {
 
     /** Returns approximately how many bytes wait for room in the socket. */
     public long getPendingBytes() {
-        return largeBodyBytes + (closing ? 0 : Math.min(channel.bytesBeforeWritable(), MAX_PENDING_BYTES));
+        return largeBodyBytes.get() + (closing ? 0 : Math.min(channel.bytesBeforeWritable(), MAX_PENDING_BYTES));
     }
 
     /** Returns the bytes of fragments that the link has sent and received. Any thread may call this. */
@@ -189,7 +219,7 @@ public final class Link<S extends MessageLite> {
         closing = true;
         largeBodies.forEach(queued -> queued.owner().release());
         largeBodies.clear();
-        largeBodyBytes = 0;
+        largeBodyBytes.set(0);
     }
 
     void scheduleFlush() {
@@ -214,7 +244,8 @@ public final class Link<S extends MessageLite> {
             ByteBuf fragment =
                     Unpooled.wrappedBuffer(body.readSlice(fragmentBytes).nioBuffers());
             ByteBuf owner = largeBodies.element().owner().retain();
-            largeBodyBytes -= fragmentBytes;
+            largeBodyBytes.addAndGet(-fragmentBytes);
+            sentFragmentCount++;
             addFragmentBytes(fragmentBytes);
             if (!body.isReadable()) {
                 largeBodies.remove().owner().release();

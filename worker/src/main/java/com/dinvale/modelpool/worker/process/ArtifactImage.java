@@ -10,4 +10,12 @@ public interface ArtifactImage {
 
     /** The process has loaded, and no longer needs the path. */
     default void releaseImage() {}
+
+    /** Returns a value that keeps changing between calls, unless the image is stalled. */
+    default long sampleProgress() {
+        return 0;
+    }
+
+    /** Evicts unused artifacts until the disk has room for {@code byteCount} bytes. */
+    default void freeDiskSpace(long byteCount) {}
 }

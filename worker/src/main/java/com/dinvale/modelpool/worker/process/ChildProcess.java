@@ -33,6 +33,9 @@ final class ChildProcess {
     /** The exit status of a JVM that has caught a fatal signal. */
     private static final int JVM_CRASH_STATUS = 1;
 
+    /** The last field of {@code /proc/PID/stat} is the status for {@code waitpid}. */
+    private static final String CRASH_STAT_SUFFIX = " " + (JVM_CRASH_STATUS << Byte.SIZE) + "\n";
+
     /** Receives the end of the process, exactly once. */
     interface ExitListener {
         /** {@code kind} is null for a crash. */
@@ -133,6 +136,13 @@ final class ChildProcess {
                                         ? "was killed by signal " + (status - SIGNAL_STATUS_OFFSET)
                                         : "exited with status " + status));
         }
+    }
+
+    /** Returns whether the JVM has caught a fatal signal. The kernel shows that long before it has freed the process. */
+    boolean hasCrashed() {
+        return process != null
+                && !hasProgram
+                && ProcessTree.readFile(process.pid(), "stat").endsWith(CRASH_STAT_SUFFIX);
     }
 
     private ReplicaCrash.Cause classifyExit(int status) {

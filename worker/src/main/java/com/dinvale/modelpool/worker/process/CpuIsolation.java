@@ -82,6 +82,11 @@ public final class CpuIsolation {
         registerLoaderThread(CpuRank.LOADER);
     }
 
+    /** Makes the calling thread the one for TLS handshakes, which probes and the leader's link need while slots are busy. */
+    public void registerHandshakeThread() {
+        registerLoaderThread(CpuRank.NORMAL);
+    }
+
     /** Makes the calling thread the loader of one replica. A critical one outranks other loads and the shared slots. */
     public void registerVerifierThread(Priority priority) {
         registerLoaderThread(priority == Priority.CRITICAL ? CpuRank.NORMAL : CpuRank.LOADER);

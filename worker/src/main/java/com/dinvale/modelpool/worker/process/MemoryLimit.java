@@ -25,6 +25,7 @@ final class MemoryLimit {
     private final long baseBytes;
     private final long baseResidentBytes;
     private long inputBytes;
+    private long reserveBytes;
 
     /** Limits a process that has not loaded yet. While it loads, it may hold one more copy of the artifact. */
     MemoryLimit(long pid, long memoryBytes, long artifactBytes) {
@@ -61,10 +62,11 @@ final class MemoryLimit {
         Files.writeString(Path.of("/proc/" + pid + "/oom_score_adj"), Integer.toString(score));
     }
 
-    /** Removes the allowance for the load. Returns false if the loaded model exceeds its limit. */
-    boolean finishLoad() {
+    /** Removes the allowance for the load, and adds {@code jvmReserveBytes}. Returns false if the loaded model exceeds its limit. */
+    boolean finishLoad(long jvmReserveBytes) {
+        reserveBytes = jvmReserveBytes;
         Linux.setDataLimit(pid, getLimitBytes());
-        return ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmData") <= getLimitBytes();
+        return ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmData") <= getLimitBytes() - reserveBytes;
     }
 
     /** Makes room for requests with {@code totalBytes} of inputs. It stays, because the allocator keeps freed memory. */
@@ -82,6 +84,7 @@ final class MemoryLimit {
 
     private long getLimitBytes() {
         return baseBytes
+                + reserveBytes
                 + memoryBytes
                 + ModelProtocol.RUNTIME_HEADROOM_BYTES
                 + ModelProtocol.REQUEST_COPY_COUNT * inputBytes;

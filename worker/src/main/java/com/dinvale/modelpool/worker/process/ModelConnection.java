@@ -2,6 +2,7 @@ package com.dinvale.modelpool.worker.process;
 
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class ModelConnection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ModelConnection.class);
 
+    /** A larger body is collected in parts, because one buffer would be copied whenever it grows. */
+    private static final int MAX_CONTIGUOUS_BYTES = 256 << 10;
+
     /** The process to which a connection belongs. */
     interface Listener {
         void onConnected(ModelConnection connection, int threadIndex, int threadId);
@@ -30,6 +34,9 @@ final class ModelConnection extends ByteToMessageDecoder {
     private final Channel channel;
     private final LongFunction<@Nullable Listener> processesByLaunchId;
     private @Nullable Listener process;
+    private @Nullable LargeFrame largeFrame;
+
+    private record LargeFrame(byte kind, long cpuNanos, int bodyBytes, CompositeByteBuf body) {}
 
     ModelConnection(Channel channel, LongFunction<@Nullable Listener> processesByLaunchId) {
         this.channel = channel;
@@ -53,6 +60,10 @@ final class ModelConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) throws IOException {
+        if (largeFrame != null) {
+            readPart(largeFrame, input);
+            return;
+        }
         if (input.readableBytes() < ModelProtocol.REPLY_PREFIX_BYTES) {
             return;
         }
@@ -62,12 +73,36 @@ final class ModelConnection extends ByteToMessageDecoder {
             throw new CorruptedFrameException(
                     "a frame has " + bodyBytes + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
-        if (input.readableBytes() - ModelProtocol.REPLY_PREFIX_BYTES < bodyBytes) {
+        if (input.readableBytes() - ModelProtocol.REPLY_PREFIX_BYTES < Math.min(bodyBytes, MAX_CONTIGUOUS_BYTES)) {
             return;
         }
         byte kind = input.skipBytes(Integer.BYTES).readByte();
         long cpuNanos = input.readLong();
-        ByteBuf body = input.readSlice(bodyBytes);
+        if (bodyBytes > MAX_CONTIGUOUS_BYTES) {
+            largeFrame =
+                    new LargeFrame(kind, cpuNanos, bodyBytes, channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE));
+        } else {
+            deliverFrame(kind, cpuNanos, input.readSlice(bodyBytes));
+        }
+    }
+
+    private void readPart(LargeFrame frame, ByteBuf input) throws IOException {
+        int partBytes = Math.min(MAX_CONTIGUOUS_BYTES, frame.bodyBytes - frame.body.readableBytes());
+        if (input.readableBytes() < partBytes) {
+            return;
+        }
+        frame.body.addComponent(true, channel.alloc().ioBuffer(partBytes).writeBytes(input, partBytes));
+        if (frame.body.readableBytes() == frame.bodyBytes) {
+            largeFrame = null;
+            try {
+                deliverFrame(frame.kind, frame.cpuNanos, frame.body);
+            } finally {
+                frame.body.release();
+            }
+        }
+    }
+
+    private void deliverFrame(byte kind, long cpuNanos, ByteBuf body) throws IOException {
         if (process != null) {
             process.onFrame(this, kind, cpuNanos, body);
             return;
@@ -91,6 +126,10 @@ final class ModelConnection extends ByteToMessageDecoder {
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
+        if (largeFrame != null) {
+            largeFrame.body.release();
+            largeFrame = null;
+        }
         if (process != null) {
             process.onDisconnected(this);
         }

@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private final ReplicaHost.Events events;
     private final ArtifactImage image;
     private final long memoryBytes;
+    private final long jvmReserveBytes;
     private final ChildProcess child;
     private final ProgressClock progressClock;
     private final ProgressClock.Timeout loadTimeout;
@@ -69,6 +71,8 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long handOverNanos;
     private long stoppedNanos;
     private long loadingNanos;
+    private long artifactProgress;
+    private long stalledNanos;
 
     ModelProcess(
             ProcessContext context, long launchId, ModelPolicy model, ReplicaHost.Events events, ArtifactImage image) {
@@ -77,6 +81,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         this.events = events;
         this.image = image;
         memoryBytes = model.getMemoryBytes();
+        jvmReserveBytes = model.getRuntime().equals("onnx") ? ModelProtocol.JVM_RESERVE_BYTES : 0;
         createdNanos = context.loop().getNanos();
         child = new ChildProcess(context, model, launchId);
         progressClock = new ProgressClock(child::sampleScheduler);
@@ -190,6 +195,13 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
             case ModelProtocol.PROBE -> getRunner().onProbeReply(body);
             case ModelProtocol.LOADED -> onLoaded(connection, body);
             case ModelProtocol.OUT_OF_MEMORY -> reportExcessMemory();
+            case ModelProtocol.DISK_FULL -> {
+                long neededBytes = body.readLong();
+                image.freeDiskSpace(neededBytes);
+                reportFailure(
+                        ReplicaFailure.Kind.FETCH_FAILED,
+                        "the disk is full: the archive unpacks to " + neededBytes + " bytes");
+            }
             default -> reportFailure(ReplicaFailure.Kind.LOAD_FAILED, body.toString(UTF_8));
         }
     }
@@ -199,12 +211,10 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
-        if (!Objects.requireNonNull(artifact).unchanged().getAsBoolean()) {
-            reportFailure(
-                    ReplicaFailure.Kind.FETCH_FAILED, "the cached artifact was opened for writing during the load");
+        if (reportChangedArtifact()) {
             return;
         }
-        if (!Objects.requireNonNull(memoryLimit).finishLoad()) {
+        if (!Objects.requireNonNull(memoryLimit).finishLoad(jvmReserveBytes)) {
             reportExcessMemory();
             return;
         }
@@ -242,6 +252,17 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public void probe(Runnable onReply) {
         getRunner().probe(onReply);
+        context.loop().execute(this::checkCrash);
+    }
+
+    /** A process that is exiting answers no probe, so gateways would hedge the request that has crashed it. */
+    private void checkCrash() {
+        if (state == State.READY && child.hasCrashed()) {
+            reportFailure(
+                    ReplicaFailure.Kind.CRASHED,
+                    ReplicaCrash.Cause.FATAL_SIGNAL,
+                    "the model process exited with status 1");
+        }
     }
 
     @Override
@@ -315,6 +336,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     @Override
     public void onDisconnected(ModelConnection connection) {
         if (connection.equals(control) || threads.stream().anyMatch(thread -> thread.connection.equals(connection))) {
+            checkCrash();
             context.loop()
                     .schedule(
                             EXIT_STATUS_TIMEOUT_NANOS,
@@ -325,6 +347,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     /** {@code elapsedNanos} is the time since the previous check, without pauses of the worker. */
     void checkHealth(long elapsedNanos) {
         progressClock.beginTick(elapsedNanos);
+        if (state == State.STARTING && artifact == null) {
+            checkArtifactProgress(elapsedNanos);
+        }
         if (state == State.STOPPED || (runner != null && runner.isProcessSuspended())) {
             stoppedNanos = 0;
             return;
@@ -355,6 +380,31 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                         > context.loadTimeout().toNanos();
     }
 
+    /** Returns whether the load may have read other bytes, so that neither its success nor its failure counts. */
+    private boolean reportChangedArtifact() {
+        boolean changed = state == State.LOADING
+                && !Objects.requireNonNull(artifact).unchanged().getAsBoolean();
+        if (changed) {
+            events.onFailed(
+                    ReplicaFailure.Kind.FETCH_FAILED, "the cached artifact was opened for writing during the load");
+        }
+        return changed;
+    }
+
+    /** The timeouts of a fetch run on the thread that a stalled disk blocks. */
+    private void checkArtifactProgress(long elapsedNanos) {
+        long progress = image.sampleProgress();
+        stalledNanos = progress == artifactProgress ? stalledNanos + elapsedNanos : 0;
+        artifactProgress = progress;
+        if (stalledNanos
+                > Math.min(LIMITS.stalledTimeoutNanos(), context.loadTimeout().toNanos())) {
+            reportFailure(
+                    ReplicaFailure.Kind.FETCH_FAILED,
+                    "the artifact cache has made no progress for "
+                            + Duration.ofNanos(stalledNanos).toSeconds() + " s; its disk may be stalled");
+        }
+    }
+
     private void reportExcessMemory() {
         reportFailure(ReplicaFailure.Kind.MEMORY_EXCEEDED, MemoryLimit.describeExcess("the load", memoryBytes));
     }
@@ -368,7 +418,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     }
 
     private void reportFailure(ReplicaFailure.Kind kind, ReplicaCrash.Cause cause, String message) {
-        if (state != State.STOPPED) {
+        if (state != State.STOPPED && !reportChangedArtifact()) {
             List<InputChecksum> inputs = runner == null ? List.of() : runner.listInputs();
             if (!inputs.isEmpty()) {
                 events.onCrashed(cause, inputs);

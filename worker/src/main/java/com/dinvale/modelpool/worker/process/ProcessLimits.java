@@ -11,6 +11,7 @@ package com.dinvale.modelpool.worker.process;
  * @param detachedTimeoutNanos and so is their age, by 1 to 2 times this, so that replicas are not all replaced at once
  * @param killTimeoutNanos a process gets this long to reap the program that it has started
  * @param loadTimeoutFactor waits for a CPU extend the timeout of a load to at most this multiple
+ * @param stalledTimeoutNanos a load fails once the cache has neither run its fetches nor verified a block for this long
  */
 record ProcessLimits(
         long tickNanos,
@@ -20,7 +21,8 @@ record ProcessLimits(
         int maxDetachedCount,
         long detachedTimeoutNanos,
         long killTimeoutNanos,
-        int loadTimeoutFactor) {
+        int loadTimeoutFactor,
+        long stalledTimeoutNanos) {
     static final ProcessLimits DEFAULT = new ProcessLimits(
             /* tickNanos= */ 500_000_000,
             /* stoppedTimeoutNanos= */ 1_250_000_000,
@@ -29,5 +31,6 @@ record ProcessLimits(
             /* maxDetachedCount= */ 8,
             /* detachedTimeoutNanos= */ 300_000_000_000L,
             /* killTimeoutNanos= */ 5_000_000_000L,
-            /* loadTimeoutFactor= */ 4);
+            /* loadTimeoutFactor= */ 4,
+            /* stalledTimeoutNanos= */ 15_000_000_000L);
 }

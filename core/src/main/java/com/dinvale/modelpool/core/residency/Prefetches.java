@@ -1,0 +1,37 @@
+package com.dinvale.modelpool.core.residency;
+
+import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Starts only the prefetches that the worker's policy approves, and cancels those that it revokes. */
+final class Prefetches {
+    private final ReplicaHost<?> host;
+    private final Map<String, List<String>> modelsByDigest = new HashMap<>();
+
+    Prefetches(ReplicaHost<?> host) {
+        this.host = host;
+    }
+
+    void startPrefetch(ApprovedArtifact artifact, PolicySnapshot policy) {
+        List<String> models = policy.listApprovingModels(artifact.getDigest());
+        if (!models.isEmpty()) {
+            modelsByDigest.put(artifact.getDigest(), models);
+            host.prefetchArtifact(artifact);
+        }
+    }
+
+    /** An excerpt says nothing about a model that is neither in {@code policy} nor in {@code absentModels}. */
+    void applyPolicy(PolicySnapshot policy, List<String> absentModels) {
+        Map.copyOf(modelsByDigest).forEach((digest, models) -> {
+            if (policy.listApprovingModels(digest).isEmpty()
+                    && models.stream()
+                            .allMatch(name -> policy.findModel(name) != null || absentModels.contains(name))) {
+                modelsByDigest.remove(digest);
+                host.cancelPrefetch(digest);
+            }
+        });
+    }
+}
