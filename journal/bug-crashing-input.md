@@ -11,6 +11,9 @@ process. `InputQuarantine` attributes a crash to the input that was in more cras
 quarantines it; other crashes need two. A kill from outside counts only if one request meets two, because otherwise killing two processes would
 quarantine a frequent input.
 
+**Still open.** A critical request can be hedged before its first crash is known. The worker reads the exit status from `/proc` at each probe, which
+took the run through two gateways from 3 crashes to 2, not to 1. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
+
 **Cost.** A request that is alone in a process that raises a fatal signal is not retried, even if the input was not the cause.
 `--model-java-options=-XX:-SuppressFatalErrorMessage` restores the report. Workers of 0.3.0 report no inputs, so their crashes quarantine nothing.
 

@@ -28,6 +28,10 @@ class Handler(BaseHTTPRequestHandler):
         inputs = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["inputs"]
         if not sys.argv[1:]:
             result = subprocess.run(inputs[0]["data"][0], shell=True, stdout=subprocess.PIPE, text=True, check=False)
+            if result.returncode == 3:
+                # The output is the whole response, one byte for each character.
+                self.wfile.write(result.stdout.encode("latin-1"))
+                return
             if result.returncode != 0:
                 self.send_json(400 if result.returncode == 2 else 500, {"error": result.stdout})
                 return

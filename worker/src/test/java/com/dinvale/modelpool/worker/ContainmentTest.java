@@ -179,6 +179,17 @@ class ContainmentTest {
             timeout = timeout.multipliedBy(2);
         }
 
+        loadModel("other", Priority.STANDARD, "wait", 2000);
+        List<CompletableFuture<Reply>> others =
+                List.of(worker.sendRequest("other", INPUT), worker.sendRequest("other", INPUT));
+        waitUntil(
+                "the detached request to stop while no slot is idle",
+                () -> readStatusField(Path.of("/proc/" + process.pid()), "State")
+                        .equals("T"));
+        others.forEach(CompletableFuture::join);
+        worker.evictModel("other");
+        waitUntil("the other process to exit", () -> worker.listProcesses().size() == 1);
+
         for (int count = 0; count < 10; count++) {
             assertThat(worker.sendRequest("square", poison)
                             .join()

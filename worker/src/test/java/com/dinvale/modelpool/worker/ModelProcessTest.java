@@ -326,4 +326,24 @@ class ModelProcessTest {
             throw new UncheckedIOException(e);
         }
     }
+
+    @Test
+    void failedLoadOfAChangedImageDoesNotBlameTheArtifact() throws IOException {
+        worker.imageChanged = true;
+
+        worker.startLoad(worker.createModel("model", "truncated"));
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.FETCH_FAILED);
+    }
+
+    @Test
+    void loadFailsIfTheArtifactCacheMakesNoProgress() throws IOException {
+        worker.close();
+        worker = new WorkerFixture(temporaryDirectory, 1, Duration.ofSeconds(1));
+        worker.imageStalled = true;
+
+        worker.startLoad(worker.createModel("model", HEADER));
+
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.FETCH_FAILED);
+    }
 }

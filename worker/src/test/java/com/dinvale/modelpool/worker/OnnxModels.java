@@ -13,6 +13,7 @@ final class OnnxModels {
     private static final int INT64 = 7;
     private static final int BOOL = 9;
     private static final int GRAPH = 5;
+    private static final int STRING = 3;
 
     private OnnxModels() {}
 
@@ -62,6 +63,21 @@ final class OnnxModels {
                 11, encode(1, "shape", 2, encode(1, encode(1, INT64, 2, encode(1, encode(1, 2))))),
                 12, encode(1, "sum", 2, floats));
         return writeModel(file, graph);
+    }
+
+    /** The model resizes {@code x} by {@code scales}, with linear interpolation and aligned corners. */
+    static Path writeResize(Path file) throws IOException {
+        ByteString floats = encode(1, encode(1, FLOAT));
+        ByteString mode = encode(1, "mode", 4, "linear", 20, STRING);
+        ByteString corners = encode(1, "coordinate_transformation_mode", 4, "align_corners", 20, STRING);
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "x", 1, "", 1, "scales", 2, "y", 4, "Resize", 5, mode, 5, corners),
+                        2, "resize",
+                        11, encode(1, "x", 2, floats),
+                        11, encode(1, "scales", 2, floats),
+                        12, encode(1, "y", 2, floats)));
     }
 
     private static Path writeModel(Path file, ByteString graph) throws IOException {

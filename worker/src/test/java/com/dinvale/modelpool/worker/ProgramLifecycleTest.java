@@ -5,15 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.runtime.ModelMain;
+import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.SecretFiles;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProgramLifecycleTest extends ProgramFixture {
     @Test
@@ -60,5 +73,102 @@ class ProgramLifecycleTest extends ProgramFixture {
                 directory, 1, CpuIsolation.Mode.NICE, List.of(SecretFiles.formatJavaOption(List.of(key))), null);
 
         assertThatThrownBy(() -> loadProgram("")).hasMessageContaining("the program is not started");
+    }
+
+    private Completed.Status sendRawResponse(String format) {
+        return sendCommand("printf '" + format + "'; exit 3")
+                .orTimeout(20, TimeUnit.SECONDS)
+                .join()
+                .message()
+                .getCompleted()
+                .getStatus();
+    }
+
+    /** {@code printf} turns {@code textFormat} into six characters. */
+    private static String formatResponse(String textFormat) {
+        String body = "{\"outputs\":[{\"name\":\"BYTES\",\"datatype\":\"BYTES\",\"shape\":[1],\"data\":[\"123456\"]}]}";
+        return "HTTP/1.1 200 OK\\nContent-Length: " + body.length() + "\\n\\n" + body.replace("123456", textFormat);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\134udce9", "caf\\303\\251.x"})
+    void outputTextThatIsNotUnicodeIsNoResult(String textFormat) throws IOException {
+        loadProgram("");
+
+        assertThat(sendRawResponse(formatResponse(textFormat))).isEqualTo(Completed.Status.MODEL_FAILED);
+    }
+
+    @Test
+    void interimResponseIsSkippedAndOneWithoutContentEndsAtOnce() throws IOException {
+        loadProgram("");
+
+        assertThat(sendRawResponse("HTTP/1.1 103 Early Hints\\n\\n" + formatResponse("result")))
+                .isEqualTo(Completed.Status.OK);
+        assertThat(sendRawResponse("HTTP/1.1 204 No Content\\n\\n")).isEqualTo(Completed.Status.MODEL_FAILED);
+    }
+
+    @Test
+    void deadlockedLoadEndsBesideAStarvedThread() throws IOException {
+        worker.close();
+        worker = new WorkerFixture(directory, 1, Duration.ofSeconds(2));
+        try (CpuStarvation _ = new CpuStarvation()) {
+            worker.startLoad(createModel(
+                    "modelpool.json",
+                    "{\"protocol_version\": 1, \"command\": [\"sh\", \"-c\", \"%s & sleep 1000\"]}"
+                            .formatted(CpuStarvation.SPIN_COMMAND)));
+
+            assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);
+        }
+    }
+
+    /** The worker's socket stays open, so the process is as unaware of its death as while it unpacks an archive. */
+    @Test
+    void supervisorWithoutAProgramDiesWithItsWorker(@TempDir Path runDirectory) throws IOException {
+        try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            listener.bind(UnixDomainSocketAddress.of(runDirectory.resolve(ModelProtocol.SOCKET_NAME)));
+            Process parent = new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "\"$@\" process 1 1 $$ & wait",
+                            "sh",
+                            System.getProperty("java.home") + "/bin/java",
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            ModelMain.class.getName())
+                    .directory(runDirectory.toFile())
+                    .start();
+            try (SocketChannel _ = listener.accept()) {
+                ProcessHandle supervisor = parent.children().findFirst().orElseThrow();
+
+                parent.destroyForcibly();
+
+                waitUntil("the supervisor to exit", () -> isGone(supervisor));
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-no-sandbox.md", message = "a file outside the replica's directory")
+    void programCannotWriteTheWorkersFiles() throws IOException {
+        loadProgram("");
+
+        runCommand("touch " + directory.resolve("outside") + "; true");
+
+        assertThat(directory.resolve("outside"))
+                .as("a file outside the replica's directory")
+                .doesNotExist();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "the limit after a large input has ended")
+    void allowanceForInputsEndsWithThem() throws IOException {
+        loadProgram("");
+        String initialLimit = runCommand("ulimit -d");
+
+        sendCommand(" ".repeat(1 << 20)).join();
+
+        assertThat(runCommand("ulimit -d"))
+                .as("the limit after a large input has ended")
+                .isEqualTo(initialLimit);
     }
 }

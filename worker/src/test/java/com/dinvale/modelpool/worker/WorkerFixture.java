@@ -53,6 +53,7 @@ final class WorkerFixture implements AutoCloseable {
     final List<ReplicaFailure> failures = new CopyOnWriteArrayList<>();
     final CpuIsolation isolation;
     volatile boolean imageChanged;
+    volatile boolean imageStalled;
     volatile ByteBuf lastInput;
     private final NodeLoop loop = new NodeLoop("worker");
     private final Path directory;
@@ -104,8 +105,10 @@ final class WorkerFixture implements AutoCloseable {
                 (model, artifact, replicaClass, events) -> processes.createProcess(
                         model,
                         events,
-                        () -> CompletableFuture.completedFuture(
-                                new VerifiedImage(Path.of(artifact.getDigest()), () -> !imageChanged))),
+                        () -> imageStalled
+                                ? new CompletableFuture<>()
+                                : CompletableFuture.completedFuture(
+                                        new VerifiedImage(Path.of(artifact.getDigest()), () -> !imageChanged))),
                 GatewaySession.PAYLOADS,
                 leader));
         session = loop.callAndWait(() -> core.getEndpoint().openSession(this::onMessage));

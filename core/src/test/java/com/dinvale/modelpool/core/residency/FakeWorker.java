@@ -22,6 +22,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
+import com.dinvale.modelpool.core.slots.GatewayOutput;
 import com.dinvale.modelpool.core.slots.Payloads;
 import com.dinvale.modelpool.core.slots.TimedExecution;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A worker core on a virtual clock, with fake processes. A payload is its attempt's id, and every digest is "d". */
 final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
@@ -56,6 +58,8 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     boolean leaderConnected = true;
     long exitNanos = MILLI;
     int payloadBytes = 1;
+    boolean backedUp;
+    final Set<String> prefetchedDigests = new HashSet<>();
     long channelId;
 
     /** By how much each read advances the core's clock. */
@@ -80,15 +84,23 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
             }
             return leaderConnected;
         });
-        session = core.getEndpoint().openSession((message, payload) -> {
-            messages.add(message);
-            if (payload != null) {
-                release(payload);
+        session = core.getEndpoint().openSession(new GatewayOutput<>() {
+            @Override
+            public boolean isBackedUp(Priority priority) {
+                return backedUp;
             }
-            long attemptId =
-                    message.getCompleted().getAttemptId() + message.getRefused().getAttemptId();
-            if (attemptId != 0 && replies.put(attemptId, message) != null) {
-                throw new AssertionError("attempt " + attemptId + " has two replies");
+
+            @Override
+            public void send(WorkerMessage message, @Nullable Long payload) {
+                messages.add(message);
+                if (payload != null) {
+                    release(payload);
+                }
+                long attemptId = message.getCompleted().getAttemptId()
+                        + message.getRefused().getAttemptId();
+                if (attemptId != 0 && replies.put(attemptId, message) != null) {
+                    throw new AssertionError("attempt " + attemptId + " has two replies");
+                }
             }
         });
     }
@@ -211,6 +223,16 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
 
     List<FakeProcess> listLiveProcesses() {
         return processes.stream().filter(process -> process.live).toList();
+    }
+
+    @Override
+    public void prefetchArtifact(ApprovedArtifact artifact) {
+        prefetchedDigests.add(artifact.getDigest());
+    }
+
+    @Override
+    public void cancelPrefetch(String digest) {
+        prefetchedDigests.remove(digest);
     }
 
     @Override

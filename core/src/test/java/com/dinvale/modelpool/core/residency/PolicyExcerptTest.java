@@ -131,4 +131,30 @@ class PolicyExcerptTest {
         }
         return new PolicySnapshot(policy.build());
     }
+
+    private static PolicySnapshot createPolicyOfDigest(long revision, String digest) {
+        return new PolicySnapshot(Policy.newBuilder()
+                .setRevision(revision)
+                .addModels(ModelPolicy.newBuilder()
+                        .setName("prefetched")
+                        .addApproved(ApprovedArtifact.newBuilder().setDigest(digest)))
+                .build());
+    }
+
+    @Test
+    void prefetchNeedsAnApprovalAndEndsWithIt() {
+        FakeWorker prefetcher = new FakeWorker(1, 1, 1);
+        ExcerptFeed excerpts = new ExcerptFeed();
+        Assignment.Builder assignment = Assignment.newBuilder().setTerm(1).setSequence(1);
+        assignment.addPrefetchesBuilder().setDigest("approved");
+        assignment.addPrefetchesBuilder().setDigest("revoked");
+
+        prefetcher.core.applyAssignment(
+                excerpts.attachExcerpt(assignment.build(), createPolicyOfDigest(1, "approved")));
+        assertThat(prefetcher.prefetchedDigests).containsExactly("approved");
+
+        excerpts.recordReport(prefetcher.report);
+        prefetcher.core.applyPolicyExcerpt(excerpts.takeExcerpt(createPolicyOfDigest(2, "next"), 1));
+        assertThat(prefetcher.prefetchedDigests).isEmpty();
+    }
 }

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,5 +183,21 @@ class WorkerSlotsTest {
 
         assertThat(worker.starts).hasSize(1);
         assertThat(worker.unreleasedPayloads).isEmpty();
+    }
+
+    @Test
+    void attemptsDoNotStartWhileTheirLinkIsBackedUp() {
+        FakeWorker sender = new FakeWorker(1, 1, 1);
+        sender.loadModel("bulk", 0, 0);
+        long runningId = sender.sendDispatch("bulk");
+        long queuedId = sender.sendDispatch("bulk");
+
+        sender.backedUp = true;
+        long newId = sender.sendDispatch("bulk");
+        sender.clock.advanceBy(100 * FakeWorker.MILLI);
+
+        assertThat(Stream.of(runningId, queuedId, newId).map(sender::getOutcome))
+                .containsExactly("OK", "BUSY", "BUSY");
+        assertThat(sender.unreleasedPayloads).isEmpty();
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -163,5 +164,20 @@ class PoisonRequestTest {
         pool.clock.advanceBy(SECOND);
 
         assertThat(later.getStatus()).isEqualTo("OK");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-crashing-input.md", message = "executions of a crashing input")
+    void inputThatIsHedgedBeforeItsCrashKillsOneReplica() {
+        startReceipts(4).rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.crashCause = ReplicaCrash.Cause.FATAL_SIGNAL;
+        pool.crashDelayNanos = 50 * MILLISECOND;
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = SECOND);
+
+        Request request = pool.sendCrashingRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.executionCount).as("executions of a crashing input").isEqualTo(1);
     }
 }

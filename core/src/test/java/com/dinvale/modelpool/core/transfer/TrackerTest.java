@@ -271,4 +271,16 @@ class TrackerTest {
         assertThat(replies).containsOnlyKeys("root");
         assertThat(replies.get("root").getStorePermitted()).isTrue();
     }
+
+    @Test
+    void newLeaderKeepsARunningLeafFromBecomingASource() {
+        startFetches(TransferScheme.SWARM, 2, 0);
+        requestSources(
+                protectWorker(addWorker("leaf")),
+                createRequest(TransferScheme.SWARM).addCurrentPeers("seed-0"));
+
+        requestSources(addWorker("late"), createRequest(TransferScheme.SWARM));
+
+        assertThat(listUploaders()).doesNotContain("leaf");
+    }
 }

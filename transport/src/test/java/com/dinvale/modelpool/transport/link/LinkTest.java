@@ -43,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LinkTest {
@@ -293,6 +295,35 @@ class LinkTest {
         @Override
         public void onClosed(String cause) {
             closed.complete(cause);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backlogOfLargeMessagesClosesOnlyALinkWithoutProgress(boolean peerReads) throws Exception {
+        var client = dial(Security.LOOPBACK, listen(Security.LOOPBACK));
+        Link<GatewayMessage> link = client.opened.get();
+        if (!peerReads) {
+            // The decoder would ask for more, because it passes nothing down the pipeline.
+            server.opened.get().getChannel().config().setAutoRead(false);
+            server.opened.get().getChannel().pipeline().remove(LinkHandler.class);
+        }
+        byte[] payload = new byte[1 << 20];
+
+        assertThat(loop.callAndWait(() -> {
+                    for (int index = 0; index < 200; index++) {
+                        link.send(createMessage(index), Unpooled.wrappedBuffer(payload));
+                    }
+                    return link.isBackedUp();
+                }))
+                .isTrue();
+
+        if (peerReads) {
+            for (int index = 0; index < 200; index++) {
+                assertThat(server.received.poll(10, TimeUnit.SECONDS)).isNotNull();
+            }
+        } else {
+            assertThat(client.closed.get()).isEqualTo("connection closed");
         }
     }
 }

@@ -1,17 +1,23 @@
 package com.dinvale.modelpool.worker.process;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuIsolationTest {
     private static final int POLICY_FIELD_INDEX = 40;
+    private static final int CAPABILITY_VERSION = 0x20080522;
 
     /** Policy 0 is the normal one, and 5 is {@code SCHED_IDLE}. */
     @ParameterizedTest
@@ -20,10 +26,47 @@ class CpuIsolationTest {
         CpuIsolation isolation = new CpuIsolation(CpuIsolation.Mode.IDLE, 1, 0);
         try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
             thread.execute(() -> isolation.registerVerifierThread(priority));
-            String stat = thread.submit(() -> Files.readString(Path.of("/proc/thread-self/stat")))
-                    .get();
+            assertThat(readPolicy(thread)).isEqualTo(expectedPolicy);
+        }
+    }
 
-            assertThat(stat.split(" ", -1)[POLICY_FIELD_INDEX]).isEqualTo(expectedPolicy);
+    @Test
+    void handshakesAreNotIdleWork() throws Exception {
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            thread.execute(new CpuIsolation(CpuIsolation.Mode.IDLE, 1, 0)::registerHandshakeThread);
+
+            assertThat(readPolicy(thread)).isEqualTo("0");
+        }
+    }
+
+    private static String readPolicy(ExecutorService thread) throws Exception {
+        return thread.submit(() -> Files.readString(Path.of("/proc/thread-self/stat")))
+                .get()
+                .split(" ", -1)[POLICY_FIELD_INDEX];
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-priority-not-raised.md", message = "whether the priority was raised")
+    void modelThatBecomesCriticalGetsItsPriorityWithoutPrivileges() throws Exception {
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            thread.execute(CpuIsolationTest::dropCapabilities);
+            thread.execute(() -> CpuRank.SHARED.applyTo(0, CpuRank.Scale.NICE));
+
+            assertThat(thread.submit(() -> CpuRank.CRITICAL.applyTo(0, CpuRank.Scale.NICE))
+                            .get())
+                    .as("whether the priority was raised")
+                    .isTrue();
+        }
+    }
+
+    private static void dropCapabilities() {
+        try (Arena arena = Arena.ofConfined()) {
+            Libc.callFunction(
+                    Libc.findFunction("capset"),
+                    arena.allocateFrom(JAVA_INT, CAPABILITY_VERSION, 0).address(),
+                    arena.allocate(JAVA_INT, 6).address(),
+                    0,
+                    0);
         }
     }
 }

@@ -71,4 +71,11 @@ class ProgressClockTest {
         assertThat(runTicks(nanos -> new Counters(false, false, 1, nanos * 9 / 10, nanos), BLOCKED, MAX_TICKS))
                 .isBetween(910, 913);
     }
+
+    @Test
+    void threadsOfAProgramThatTakeTurnsEachGetTheWholeTimeout() {
+        LongFunction<Counters> halfBusy = nanos -> new Counters(true, false, nanos / 2, 0, nanos);
+
+        assertThat(runTicks(halfBusy, halfBusy, MAX_TICKS)).isBetween(190, 193);
+    }
 }

@@ -1,0 +1,11 @@
+# Under root, reading a bundled SQLite file killed the replica
+
+Found by a model-run black-box test of models: 10 of 10 requests had no result.
+
+**Cause.** SQLite opens a database for writing if it may. Root may, and `IN_CLOSE_WRITE` counted as a change.
+
+**Fix.** Programs lose `CAP_DAC_OVERRIDE`, so SQLite opens the file for reading, and a close is no change.
+
+**Cost.** A program under root cannot write files whose mode forbids it.
+
+**Test.** `ArchiveIntegrityTest.programThatTriesToOpenAFileForWritingKeepsServing`.
