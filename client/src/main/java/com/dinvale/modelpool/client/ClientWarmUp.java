@@ -13,6 +13,8 @@ import java.util.function.Function;
  * result without outputs (journal/java-client-start.md).
  */
 final class ClientWarmUp {
+    static final Duration DEFAULT_TIME_LIMIT = Duration.ofSeconds(2);
+
     private static final int ROUND_COUNT = 200;
     private static final int CALLS_PER_ROUND = 16;
     /** Within a gateway's limit for health calls. */

@@ -180,7 +180,7 @@ public final class ModelPoolClient implements AutoCloseable {
         private boolean retryOverloads = true;
         private boolean discovery = true;
         private Executor callbackExecutor = Thread::startVirtualThread;
-        private Duration warmUpLimit = Duration.ofSeconds(2);
+        private Duration warmUpLimit = ClientWarmUp.DEFAULT_TIME_LIMIT;
 
         private Builder(List<Address> addresses) {
             if (addresses.isEmpty()) {

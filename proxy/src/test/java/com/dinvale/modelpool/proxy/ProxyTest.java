@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -650,5 +651,18 @@ class ProxyTest {
         waitUntil(() -> replies.stream().filter(CompletableFuture::isDone).count() >= 100);
         assertThat(readMetric("buffered_bytes")).isLessThan(BUFFER_BYTES + (66 << 20));
         first.close();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-proxy-exceeds-buffer-limit.md", message = "buffered bytes")
+    void holdsNoMoreThanItsBufferLimit() {
+        startProxy(first);
+        first.result = new byte[BUFFER_BYTES + (8 << 20)];
+        first.truncating = true;
+        var reply = startCalls("bulk", 1).getFirst();
+        waitUntil(() -> reply.isDone() || readMetric("buffered_bytes") > BUFFER_BYTES);
+        double bufferedBytes = readMetric("buffered_bytes");
+        first.close();
+        assertThat(bufferedBytes).as("buffered bytes").isLessThanOrEqualTo(BUFFER_BYTES);
     }
 }

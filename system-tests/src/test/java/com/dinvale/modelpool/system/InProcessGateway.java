@@ -57,6 +57,10 @@ final class InProcessGateway implements InferenceBackend, AutoCloseable {
         CallHandle<ByteBuf> handle = new CallHandle<>() {
             @Override
             public void submitInputs(ByteBuf inputs) {
+                loop.execute(() -> answerCall(inputs));
+            }
+
+            private void answerCall(ByteBuf inputs) {
                 if (call.getModelName().equals("hold")) {
                     heldCount.incrementAndGet();
                 } else {

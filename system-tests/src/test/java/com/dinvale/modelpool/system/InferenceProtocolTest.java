@@ -16,6 +16,7 @@ import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.SyntheticArtifact;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -337,5 +338,16 @@ class InferenceProtocolTest {
                                 + cluster.readMetric(GATEWAY, "modelpool_gateway_buffered_bytes")
                         == 0);
         assertThat(cluster.readMetric(GATEWAY, "modelpool_gateway_connections")).isPositive();
+    }
+
+    @Test
+    void repliesAreCountedAsTheyAreWritten() {
+        String series = "modelpool_gateway_requests_total{model=\"served\",outcome=\"invalid\",reason=\"BAD_REQUEST\"}";
+        double initialCount = cluster.readMetric(GATEWAY, series);
+        assertThat(cluster.sendHttp(cluster.createRequest(GATEWAY, "/v2/models/served/infer")
+                                .POST(HttpRequest.BodyPublishers.ofString("{")))
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(cluster.readMetric(GATEWAY, series)).isEqualTo(initialCount + 1);
     }
 }

@@ -82,7 +82,8 @@ class NodeEnvironmentTest {
         builder.environment()
                 .merge(
                         "MODELPOOL_JAVA_OPTIONS",
-                        "-Dsun.net.inetaddr.ttl=-1 -Djdk.net.hosts.file=" + directory.resolve("hosts"),
+                        "-Xlog:safepoint:stderr -Dsun.net.inetaddr.ttl=-1 -Djdk.net.hosts.file="
+                                + directory.resolve("hosts"),
                         (existing, added) -> existing + " " + added);
         processes.add(builder.start());
         return processes.getLast();

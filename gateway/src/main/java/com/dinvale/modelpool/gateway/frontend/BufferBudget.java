@@ -1,10 +1,12 @@
 package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.gateway.frontend.codec.Limits;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Bounds the bytes that calls hold. Small and large calls draw on separate pools. In each, a model may hold at most twice
- * what is still free, so any number of flooded models leave room for one more; a connection has a fixed limit.
+ * what is still free, so any number of flooded models leave room for one more; each connection has a fixed limit per model.
  * Critical models may exceed each limit by a quarter, which no other model can take. Thread-safe.
  */
 final class BufferBudget {
@@ -15,7 +17,7 @@ final class BufferBudget {
     private static final long SMALL_CONNECTION_BYTES = 16 << 20;
     private static final long LARGE_CONNECTION_BYTES = 96 << 20;
 
-    /** The bytes held by one model, one connection or the whole gateway. */
+    /** The bytes held by one model, one model on one connection, or the whole gateway. */
     static final class Usage {
         private long smallBytes;
         private long largeBytes;
@@ -29,17 +31,25 @@ final class BufferBudget {
         }
     }
 
+    /** The bytes held by one connection, by the {@link Usage} of their model. A proxy's connection carries many models. */
+    static final class ConnectionUsage {
+        private final Map<Usage, Usage> usageByModel = new HashMap<>(2);
+    }
+
+    private static final Usage NO_USAGE = new Usage();
+
     private final Usage total = new Usage();
 
     /** Reserves the {@code byteCount} bytes of one call; returns false if they do not fit. */
-    synchronized boolean tryReserve(Usage model, Usage connection, long byteCount, boolean critical) {
+    synchronized boolean tryReserve(Usage model, ConnectionUsage connection, long byteCount, boolean critical) {
+        Usage held = connection.usageByModel.getOrDefault(model, NO_USAGE);
         boolean large = byteCount > MAX_SMALL_CALL_BYTES;
         int quarterCount = critical ? 5 : 4;
         long freeBytes = (large ? LARGE_POOL_BYTES : SMALL_POOL_BYTES) / 4 * quarterCount
                 - (large ? total.largeBytes : total.smallBytes)
                 - byteCount;
         long connectionFreeBytes = (large ? LARGE_CONNECTION_BYTES : SMALL_CONNECTION_BYTES) / 4 * quarterCount
-                - (large ? connection.largeBytes : connection.smallBytes);
+                - (large ? held.largeBytes : held.smallBytes);
         if (byteCount > connectionFreeBytes
                 || (large ? model.largeBytes : model.smallBytes) + byteCount > 2 * freeBytes) {
             return false;
@@ -49,14 +59,18 @@ final class BufferBudget {
     }
 
     /** Releases exactly one earlier reservation. */
-    synchronized void release(Usage model, Usage connection, long byteCount) {
+    synchronized void release(Usage model, ConnectionUsage connection, long byteCount) {
         addBytes(model, connection, byteCount > MAX_SMALL_CALL_BYTES, -byteCount);
     }
 
-    private void addBytes(Usage model, Usage connection, boolean large, long byteCount) {
+    private void addBytes(Usage model, ConnectionUsage connection, boolean large, long byteCount) {
         total.addBytes(large, byteCount);
         model.addBytes(large, byteCount);
-        connection.addBytes(large, byteCount);
+        Usage held = connection.usageByModel.computeIfAbsent(model, _ -> new Usage());
+        held.addBytes(large, byteCount);
+        if (held.smallBytes == 0 && held.largeBytes == 0) {
+            connection.usageByModel.remove(model);
+        }
     }
 
     synchronized long getReservedBytes() {

@@ -52,7 +52,7 @@ final class ClientConnection implements Executor {
 
     final FrontendState state;
     final Channel channel;
-    final BufferBudget.Usage usage = new BufferBudget.Usage();
+    final BufferBudget.ConnectionUsage usage = new BufferBudget.ConnectionUsage();
     /** Belongs to the {@link ReadScheduler}. */
     int turnReadCount;
 

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -120,5 +121,52 @@ class ReplyDeliveryTest {
         UploadPermits permits = fixture.state.getAccount(fixture.getPolicy().findModel("echo")).uploadPermits;
         assertThat(fixture.loop.callAndWait(() -> Optional.ofNullable(permits.findRecentRefusal(System.nanoTime()))))
                 .isEmpty();
+    }
+
+    @Test
+    void modelThatFillsAConnectionLeavesRoomForOthers() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            var request = createRequest("hold", new byte[8 << 20]);
+            for (int count = 0; count < 11; count++) {
+                client.sendInference(request);
+            }
+            assertThat(client.callMethod("ModelInfer", request).trailers())
+                    .containsEntry("modelpool-reason", "NO_CAPACITY");
+            assertThat(client.callMethod("ModelInfer", request.setModelName("echo"))
+                            .trailers())
+                    .containsEntry("grpc-status", "0");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "results that were discarded")
+    void resultsWaitForAClientThatTakesOneAtATime() throws IOException {
+        AtomicInteger replyCount = new AtomicInteger();
+        fixture.frontend.setCallListeners(List.of(_ -> replyCount.incrementAndGet()));
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            for (int count = 0; count < 30; count++) {
+                client.sendInference(createRequest("expand", new byte[1]));
+            }
+            fixture.waitUntil("30 replies", () -> replyCount.get() == 30);
+            assertThat(fixture.state.bufferRefusalCount.sum())
+                    .as("results that were discarded")
+                    .isZero();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-goaway-drops-streams.md", message = "GOAWAY while a stream was open")
+    void retirementWaitsForOpenStreams() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            int streamId = client.sendInference(createRequest("hold", new byte[1]));
+            fixture.waitUntil("the call", () -> !fixture.heldReplies.isEmpty());
+            fixture.state.connections.forEach(connection ->
+                    CompletableFuture.runAsync(connection::retire, connection).join());
+            fixture.releaseHeldCalls();
+            client.readResponse(streamId);
+            assertThat(client.goAwayReceived)
+                    .as("GOAWAY while a stream was open")
+                    .isFalse();
+        }
     }
 }
