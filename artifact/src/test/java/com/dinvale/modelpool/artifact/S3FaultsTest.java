@@ -48,6 +48,7 @@ class S3FaultsTest {
     private final AtomicBoolean corruptNextContent = new AtomicBoolean();
     private final Queue<Integer> deletionStatuses = new ConcurrentLinkedQueue<>();
     private final Queue<String> deletionDates = new ConcurrentLinkedQueue<>();
+    private volatile boolean agedUntilDeletion;
     private HttpServer server;
     private TransferFleet fleet;
     private ArtifactStore store;
@@ -136,12 +137,24 @@ class S3FaultsTest {
         store.verifyArtifact(store.pushFile(file).getDigest());
     }
 
+    @Test
+    void deletionIsNotRepeatedAfterAnotherPush() {
+        String digest = store.pushFile(file).getDigest();
+        agedUntilDeletion = true;
+        deletionStatuses.add(503);
+
+        assertThatThrownBy(() -> store.deleteArtifact(digest, Duration.ofHours(1)))
+                .hasMessageContaining("pushed or approved during its deletion");
+        store.verifyArtifact(digest);
+    }
+
     private void deleteObject(HttpExchange exchange, String key) throws IOException {
         if (!key.contains(".deleting-")) {
             deletionDates.add(exchange.getRequestHeaders().getFirst("X-Amz-Date"));
             long second = Instant.now().getEpochSecond();
             TransferFleet.waitUntil(() -> Instant.now().getEpochSecond() > second);
         }
+        agedUntilDeletion = false;
         Integer status = deletionStatuses.poll();
         if (status == null) {
             objects.remove(key);
@@ -196,7 +209,8 @@ class S3FaultsTest {
     private String listObjects() {
         return objects.entrySet().stream()
                 .map(object -> "<Contents><Key>" + object.getKey() + "</Key><Size>" + object.getValue().length
-                        + "</Size><LastModified>" + Instant.now() + "</LastModified></Contents>")
+                        + "</Size><LastModified>" + (agedUntilDeletion ? Instant.EPOCH : Instant.now())
+                        + "</LastModified></Contents>")
                 .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>"));
     }
 

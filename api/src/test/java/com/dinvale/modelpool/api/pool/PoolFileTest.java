@@ -233,4 +233,18 @@ class PoolFileTest {
                         "+ tiny: add model, approve [" + FIRST_DIGEST + "]",
                         "- small: remove model, revoke [" + FIRST_DIGEST + "]");
     }
+
+    @Test
+    void repeatedMergeKeyIsRefused() {
+        String pool =
+                "x-a: &a {quota: {rate: 1}}\nx-b: &b {quota: {rate: 2}}\nmodels: [{name: m, approved_digests: [], %s}]";
+
+        assertThatThrownBy(() -> PoolFile.parseYaml(pool.formatted("<<: *a, <<: *b")))
+                .hasMessageContainingAll("duplicate key <<", "line 3");
+        assertThat(PoolFile.parseYaml(pool.formatted("reserve: {<<: {slots: 0}}, <<: [*b, *a]"))
+                        .models()
+                        .getFirst()
+                        .getQuotaRate())
+                .isEqualTo(2);
+    }
 }

@@ -1,0 +1,61 @@
+package com.dinvale.modelpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.launcher.ClusterManifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code up} in a directory that an earlier run has left in an unusual state. */
+class UpCommandTest {
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopCluster() {
+        runCommand("down");
+    }
+
+    @Test
+    void examplePoolIsAppliedAfterAnInterruptionAndNeverAgain() throws Exception {
+        String up = "up --workers 1 --gateways 1 --controllers 1";
+        Process first = new ProcessBuilder(createCommand(up)).start();
+        TestCluster.waitUntil(
+                "the bootstrap",
+                () -> ClusterManifest.existsIn(directory)
+                        && ClusterManifest.readFrom(directory).bootstrapped());
+        first.destroyForcibly().waitFor();
+
+        runCommand(up);
+        runCommand("set quota receipt-triage --rate 777");
+        runCommand("down");
+        Files.delete(directory.resolve("cluster.json"));
+        runCommand(up);
+
+        assertThat(runCommand("get")).contains("rate: 777");
+    }
+
+    @Test
+    void restartDoesNotWaitForARemovedController() {
+        runCommand("up --empty --workers 1 --gateways 1 --controllers 3");
+        runCommand("members remove controller-2");
+
+        assertThat(runCommand("up")).contains("is serving");
+    }
+
+    private String runCommand(String arguments) {
+        return CommandResult.runCommand(createCommand(arguments)).requireSuccess();
+    }
+
+    private List<String> createCommand(String arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments.split(" ", -1)));
+        command.addFirst(TestCluster.INSTALLATION.getExecutable().toString());
+        command.addAll(List.of("--dir", directory.toString()));
+        return command;
+    }
+}
