@@ -13,6 +13,9 @@ worked too, but puts a usable signature in the logs of proxies. The request has 
 otherwise repeats it unnoticed; a `Content-Length` header alone made the SDK's client fail. A conditional deletion does not
 help, since a second push has the same entity tag.
 
+A second test paused the collector for 905 s between two attempts, with the same loss. Each retry therefore checks the idle
+time again too. SeaweedFS accepted a signature that was 10 minutes old, and refused one of 16.
+
 **Cost:** After a failed attempt, that artifact cannot be pushed for 31 minutes.
 
 **Test:** `S3FaultsTest.pushIsRefusedWhileAFailedDeletionMayStillArrive` and

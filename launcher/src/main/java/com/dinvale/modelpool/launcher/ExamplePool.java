@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.launcher;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ public final class ExamplePool {
     private static final long FULL_WORKER_MEMORY_MIB = 3072;
     private static final long MAX_BYTES_PER_MIB = 4096;
     private static final int LOAD_MILLIS = 3000;
+    /** Exists from the creation of a cluster until it has its models, so that an interrupted start is completed. */
+    private static final String PENDING_MARKER = "example-pool.pending";
 
     private final ClusterSpec spec;
     private final double scale;
@@ -50,6 +53,24 @@ public final class ExamplePool {
                     "1s");
             pinnedBudget -= replicas;
         }
+    }
+
+    /** Records that the cluster in {@code directory} is to get this pool, unless it has been started before. */
+    public static void markPending(Path directory) {
+        if (!Files.exists(directory.resolve(NodeCommands.TOKEN_FILE_NAME))) {
+            Directories.createDirectory(directory.resolve(PENDING_MARKER));
+        }
+    }
+
+    /** Removes that record, after applying the pool if {@code apply} is set and the cluster has no model. */
+    public static void resolvePending(LocalCluster cluster, boolean apply) {
+        Path marker = cluster.getDirectory().resolve(PENDING_MARKER);
+        if (apply
+                && Files.exists(marker)
+                && cluster.getAdminClient().getJson("/v1/pool").path("models").isEmpty()) {
+            applyTo(cluster);
+        }
+        Directories.deleteDirectory(marker);
     }
 
     /** Pushes the artifacts and applies the pool. */

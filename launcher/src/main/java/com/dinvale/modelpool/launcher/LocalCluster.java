@@ -98,7 +98,8 @@ public final class LocalCluster implements AutoCloseable {
             bootstrapControllers(adminClient, () -> coreIds.forEach(processes::checkRunning));
             saveManifest(true);
         }
-        coreIds.forEach(this::waitUntilReady);
+        selectIds(NodeRole.STORE).forEach(this::waitUntilReady);
+        waitForMembers();
         for (int index = 0; index < workerIds.size() + MAX_STARTING_NODES; index++) {
             if (index >= MAX_STARTING_NODES) {
                 waitUntilReady(workerIds.get(index - MAX_STARTING_NODES));
@@ -119,6 +120,22 @@ public final class LocalCluster implements AutoCloseable {
                                     .count()
                             >= workerIds.size();
         });
+    }
+
+    /** A controller that has left the group never becomes ready, so a ready one says which to wait for. */
+    private void waitForMembers() {
+        List<String> ids = selectIds(NodeRole.CONTROLLER);
+        Polling.waitUntil(
+                START_TIMEOUT,
+                () -> "a controller to be ready; " + processes.readLogTail(ids.getFirst()),
+                () -> ids.stream().anyMatch(this::isReady));
+        adminClient
+                .getJson("/v1/members")
+                .path("members")
+                .valueStream()
+                .map(member -> member.path("id").asString())
+                .filter(ids::contains)
+                .forEach(this::waitUntilReady);
     }
 
     /** Bootstraps controllers that may still be starting. {@code checkProgress} may throw to end the wait. */
@@ -169,13 +186,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for the node's readiness endpoint; fails at once, with the end of its log, if the node exits. */
     public void waitUntilReady(String id) {
-        Polling.waitUntil(START_TIMEOUT, () -> id + " to be ready; " + processes.readLogTail(id), () -> {
-            processes.checkRunning(id);
-            return adminClient
-                            .probeReadiness(processes.getNode(id).parseHttpAddress())
-                            .join()
-                    == 200;
-        });
+        Polling.waitUntil(START_TIMEOUT, () -> id + " to be ready; " + processes.readLogTail(id), () -> isReady(id));
+    }
+
+    private boolean isReady(String id) {
+        processes.checkRunning(id);
+        return adminClient
+                        .probeReadiness(processes.getNode(id).parseHttpAddress())
+                        .join()
+                == 200;
     }
 
     /** Starts or stops dropping every packet to and from the nodes. The cluster must use namespaces. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the command line of each node of a cluster, whose files lie under one directory on its host. */
 public final class NodeCommands {
+    static final String TOKEN_FILE_NAME = "admin.token";
+
     static final String DATA_DIRECTORY_OPTION = "--data-dir";
     private static final int WORKER_START_NICE = 15;
 
@@ -44,7 +46,7 @@ public final class NodeCommands {
     }
 
     public Path getTokenFile() {
-        return directory.resolve("admin.token");
+        return directory.resolve(TOKEN_FILE_NAME);
     }
 
     /** Returns the directory of {@code ca.crt}; each role's credentials are in a subdirectory named for it. */

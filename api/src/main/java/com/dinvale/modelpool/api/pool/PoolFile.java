@@ -89,7 +89,11 @@ public record PoolFile(OptionalLong revision, List<ModelPolicy> models) {
         String text = decodeText(content);
         try {
             // The library rejects tabs in positions where YAML and JSON allow them, and no valid value contains one.
-            new Load(settings).loadAllFromString(text.replace('\t', ' ')).forEach(documents::add);
+            String untabbed = text.replace('\t', ' ');
+            new Load(settings).loadAllFromString(untabbed).forEach(documents::add);
+            if (text.contains("<<")) {
+                MergeKeyCheck.checkText(untabbed, settings);
+            }
         } catch (RuntimeException e) {
             // The library also reports bad input with general exceptions, such as NumberFormatException.
             String advice =

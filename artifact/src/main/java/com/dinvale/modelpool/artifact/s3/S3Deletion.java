@@ -4,16 +4,13 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Optional;
 import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.core.metrics.CoreMetric;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
-import software.amazon.awssdk.metrics.MetricCollection;
-import software.amazon.awssdk.metrics.MetricPublisher;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
 import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
@@ -23,12 +20,23 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
  * The deletion of one object. Every attempt is signed with the time of its creation, so the server refuses every attempt after
  * {@link #VALIDITY}, however long this process or the network delays it.
  */
-final class S3Deletion implements MetricPublisher {
+final class S3Deletion {
     /** The most that S3 lets a signature's time differ from its own clock. */
     static final Duration VALIDITY = Duration.ofMinutes(15);
 
-    /** Gives deletions an empty body. Without one, HttpURLConnection repeats a request unnoticed after a closed connection. */
-    static final ExecutionInterceptor EMPTY_BODY = new ExecutionInterceptor() {
+    private static final ExecutionAttribute<S3Deletion> DELETION = new ExecutionAttribute<>("modelpool.deletion");
+
+    /** The client that sends the deletions must have this interceptor. */
+    static final ExecutionInterceptor INTERCEPTOR = new ExecutionInterceptor() {
+        @Override
+        public void beforeTransmission(Context.BeforeTransmission context, ExecutionAttributes attributes) {
+            S3Deletion deletion = attributes.getAttribute(DELETION);
+            if (deletion != null && deletion.attemptCount++ > 0) {
+                deletion.retryCheck.run();
+            }
+        }
+
+        // Without a body, HttpURLConnection repeats a request unnoticed after a closed connection.
         @Override
         public Optional<RequestBody> modifyHttpContent(
                 Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
@@ -39,9 +47,12 @@ final class S3Deletion implements MetricPublisher {
     };
 
     private final DeleteObjectRequest request;
-    private volatile boolean retried = true;
+    private final Runnable retryCheck;
+    private int attemptCount;
 
-    S3Deletion(String bucket, String key) {
+    /** {@code retryCheck} runs before each further attempt, and throws to prevent it. */
+    S3Deletion(String bucket, String key, Runnable retryCheck) {
+        this.retryCheck = retryCheck;
         Clock clock = Clock.fixed(Instant.now(), ZoneOffset.UTC);
         S3AuthSchemeProvider schemes =
                 parameters -> S3AuthSchemeProvider.defaultProvider().resolveAuthScheme(parameters).stream()
@@ -56,21 +67,13 @@ final class S3Deletion implements MetricPublisher {
                         .addPlugin(
                                 client -> ((S3ServiceClientConfiguration.Builder) client).authSchemeProvider(schemes))
                         .putHeader("Content-Length", "0")
-                        .addMetricPublisher(this))
+                        .putExecutionAttribute(DELETION, this))
                 .build();
     }
 
     /** Deletes the object, and returns false if a failed attempt may still take effect. */
     boolean sendRequest(S3Client client) {
         client.deleteObject(request);
-        return !retried;
+        return attemptCount == 1;
     }
-
-    @Override
-    public void publish(MetricCollection metrics) {
-        retried = !metrics.metricValues(CoreMetric.RETRY_COUNT).equals(List.of(0));
-    }
-
-    @Override
-    public void close() {}
 }

@@ -84,7 +84,7 @@ public final class S3Store implements ArtifactStore {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(configuration ->
-                        configuration.retryStrategy(RETRIES).addExecutionInterceptor(S3Deletion.EMPTY_BODY))
+                        configuration.retryStrategy(RETRIES).addExecutionInterceptor(S3Deletion.INTERCEPTOR))
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 .build();
         uploader = new S3Uploader(client, layout.bucket());
@@ -188,7 +188,10 @@ public final class S3Store implements ArtifactStore {
         return callServer(() -> {
             // Created before the marker is written, so that they expire before it does.
             List<S3Deletion> deletions = Stream.of("", S3Layout.MANIFEST, S3Layout.RETAINED)
-                    .map(suffix -> new S3Deletion(layout.bucket(), layout.getKey(digest, suffix)))
+                    .map(suffix -> new S3Deletion(
+                            layout.bucket(),
+                            layout.getKey(digest, suffix),
+                            () -> checkIdleTime(digest, minimumIdleTime)))
                     .toList();
             uploader.putObject(marker, new byte[0]);
             Map<String, ListedObject> objects = listSuffixes(digest);
@@ -203,6 +206,14 @@ public final class S3Store implements ArtifactStore {
             }
             return deletable;
         });
+    }
+
+    private void checkIdleTime(String digest, Duration minimumIdleTime) {
+        Map<String, ListedObject> objects = new HashMap<>(listSuffixes(digest));
+        objects.keySet().removeIf(suffix -> suffix.startsWith(S3Layout.DELETING));
+        if (!objects.isEmpty() && computeIdleSeconds(objects) < minimumIdleTime.toSeconds()) {
+            throw new OperationFailedException(digest + " was pushed or approved during its deletion");
+        }
     }
 
     @Override

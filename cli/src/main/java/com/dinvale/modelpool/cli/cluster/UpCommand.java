@@ -90,12 +90,13 @@ public final class UpCommand implements Runnable {
     @Override
     public void run() {
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
-        LocalCluster cluster = LocalCluster.start(
-                Installation.getCurrent(), directory, createSpec(previous == null ? DEFAULTS : previous.spec()));
+        ClusterSpec spec = createSpec(previous == null ? DEFAULTS : previous.spec());
+        if (!empty) {
+            ExamplePool.markPending(directory);
+        }
+        LocalCluster cluster = LocalCluster.start(Installation.getCurrent(), directory, spec);
         try {
-            if (!empty && (previous == null || !previous.bootstrapped())) {
-                ExamplePool.applyTo(cluster);
-            }
+            ExamplePool.resolvePending(cluster, !empty);
             if (!Polling.pollCondition(SETTLE_TIMEOUT, () -> isSettled(cluster))) {
                 System.err.println("modelpool: the pool has not settled after " + SETTLE_TIMEOUT.toSeconds()
                         + " s; see 'modelpool events'");
