@@ -4,7 +4,7 @@ Found by a model-run black-box test of rollouts. 20 of 20 requests with that inp
 
 **Cause.** Optional inputs were left to the count of rejections, and 5% is below its margin.
 
-**Fix.** They are compared like required ones. See [rollout records](rollout-records.md).
+**Fix.** The first 16 are compared like required ones, and the next 2,048 by a hash of name and datatype. See [rollout records](rollout-records.md).
 
 **Cost.** An ONNX export that declares its weights as inputs halts if it renames or reshapes them.
 

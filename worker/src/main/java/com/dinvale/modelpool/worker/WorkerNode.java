@@ -127,6 +127,7 @@ public final class WorkerNode implements RunningNode {
                 .setMachineCpuCount(Runtime.getRuntime().availableProcessors())
                 .setCacheBytes(
                         settings.transfer().cacheEnabled() ? settings.transfer().cacheBytes() : 0)
+                .setDistinguishesVersions(true)
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
                 .build();

@@ -16,7 +16,9 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ final class Residency<P> {
         void onChanged();
     }
 
-    private record ReplicaKey(String model, String digest) {}
+    private record ReplicaKey(String model, ReplicaVersion version) {}
 
     private final WorkerSpec spec;
     private final Scheduler scheduler;
@@ -114,7 +116,10 @@ final class Residency<P> {
     void applyPolicy(PolicySnapshot policy) {
         for (Replica replica : replicas.values()) {
             ModelPolicy model = policy.findModel(replica.key.model());
-            if (model == null || policy.findApproval(model.getName(), replica.key.digest()) == null) {
+            if (model == null
+                    || policy.findApproval(
+                                    model.getName(), replica.key.version().getDigest())
+                            == null) {
                 replica.drain();
                 slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_APPROVED);
             } else {
@@ -126,7 +131,8 @@ final class Residency<P> {
 
     void applyAssignment(Assignment assignment, PolicySnapshot policy) {
         for (Eviction eviction : assignment.getEvictionsList()) {
-            Replica replica = replicas.get(new ReplicaKey(eviction.getModel(), eviction.getDigest()));
+            Replica replica = findReplica(
+                    eviction.getModel(), eviction.getDigest(), eviction.getRuntime(), eviction.getMemoryBytes());
             if (replica != null
                     && (replica.replicaClass != ReplicaClass.PINNED
                             || eviction.getCause() != Eviction.Cause.DISPLACED)) {
@@ -142,7 +148,16 @@ final class Residency<P> {
     }
 
     private @Nullable Replica findReplica(DesiredReplica desired) {
-        return replicas.get(new ReplicaKey(desired.getModel(), desired.getDigest()));
+        return findReplica(desired.getModel(), desired.getDigest(), desired.getRuntime(), desired.getMemoryBytes());
+    }
+
+    /** Prefers a replica that is not draining. */
+    private @Nullable Replica findReplica(String model, String digest, String runtime, long memoryBytes) {
+        return replicas.values().stream()
+                .filter(replica -> replica.key.model().equals(model)
+                        && RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.key.version()))
+                .min(Comparator.comparing(replica -> replica.state == ReplicaState.DRAINING))
+                .orElse(null);
     }
 
     private double getAddedSlots(DesiredReplica desired) {
@@ -238,13 +253,20 @@ final class Residency<P> {
     }
 
     private void rejectReplica(DesiredReplica desired, String message) {
-        reportFailure(new ReplicaKey(desired.getModel(), desired.getDigest()), ReplicaFailure.Kind.REJECTED, message);
+        ReplicaVersion version = ReplicaVersion.newBuilder()
+                .setDigest(desired.getDigest())
+                .setRuntime(desired.getRuntime())
+                .setMemoryBytes(desired.getMemoryBytes())
+                .build();
+        reportFailure(new ReplicaKey(desired.getModel(), version), ReplicaFailure.Kind.REJECTED, message);
     }
 
     private void reportFailure(ReplicaKey key, ReplicaFailure.Kind kind, String message) {
         listener.onFailure(ReplicaFailure.newBuilder()
                 .setModel(key.model())
-                .setDigest(key.digest())
+                .setDigest(key.version().getDigest())
+                .setRuntime(key.version().getRuntime())
+                .setMemoryBytes(key.version().getMemoryBytes())
                 .setKind(kind)
                 .setMessage(message)
                 .build());
@@ -285,17 +307,24 @@ final class Residency<P> {
         boolean stopped;
 
         Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass) {
-            key = new ReplicaKey(model.getName(), artifact.getDigest());
+            key = new ReplicaKey(
+                    model.getName(),
+                    ReplicaVersion.newBuilder()
+                            .setDigest(artifact.getDigest())
+                            .setRuntime(model.getRuntime())
+                            .setMemoryBytes(model.getMemoryBytes())
+                            .build());
             runtime = model.getRuntime();
             memoryBytes = model.getMemoryBytes();
             this.replicaClass = replicaClass;
             instance = host.createInstance(model, artifact, replicaClass, this);
             slotReplica = slots.addReplica(
                     key.model(),
-                    key.digest(),
+                    key.version().getDigest(),
                     model.getPriority(),
                     new GuardedExecutor<>(instance, this::onExecutorFailed),
                     () -> stop("the replica was evicted"));
+            slotReplica.setVersion(key.version());
         }
 
         private void onExecutorFailed(Throwable cause) {
@@ -313,7 +342,7 @@ final class Residency<P> {
         ReplicaStatus createStatus(boolean forLeader) {
             ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                     .setModel(key.model())
-                    .setDigest(key.digest())
+                    .setDigest(key.version().getDigest())
                     .setState(state)
                     .setReplicaClass(replicaClass)
                     .setExclusiveSlots(slotReplica.getExclusiveSlotCount())
@@ -387,7 +416,7 @@ final class Residency<P> {
         public void onCrashed(ReplicaCrash.Cause cause, List<InputChecksum> inputs) {
             listener.onCrash(ReplicaCrash.newBuilder()
                     .setModel(key.model())
-                    .setDigest(key.digest())
+                    .setDigest(key.version().getDigest())
                     .setCause(cause)
                     .addAllInputs(inputs));
         }

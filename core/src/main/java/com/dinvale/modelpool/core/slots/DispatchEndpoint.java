@@ -188,7 +188,8 @@ public final class DispatchEndpoint<P> {
                 throw new IllegalArgumentException("attempt_id " + dispatch.getAttemptId() + " is already in use");
             }
             boolean approved = isApproved(dispatch);
-            SlotReplica<P> replica = slots.findAcceptingReplica(dispatch.getModel(), dispatch.getDigest());
+            SlotReplica<P> replica = slots.findAcceptingReplica(
+                    dispatch.getModel(), dispatch.getDigest(), dispatch.getRuntime(), dispatch.getMemoryBytes());
             if (!approved || replica == null) {
                 payloads.release(input);
                 sendRefusal(
@@ -212,7 +213,8 @@ public final class DispatchEndpoint<P> {
         }
 
         private void onProbe(Probe probe, long messageChannelId) {
-            SlotReplica<P> replica = slots.findAcceptingReplica(probe.getModel(), probe.getDigest());
+            SlotReplica<P> replica = slots.findAcceptingReplica(
+                    probe.getModel(), probe.getDigest(), probe.getRuntime(), probe.getMemoryBytes());
             if (replica != null) {
                 replica.executor.probe(() -> sendProbeReply(probe, messageChannelId, true));
             } else {

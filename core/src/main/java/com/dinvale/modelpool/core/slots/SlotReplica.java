@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.core.slots;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +13,7 @@ public final class SlotReplica<P> {
     private static final int SERVICE_SAMPLE_WINDOW = 8;
 
     final String model;
-    final String digest;
+    ReplicaVersion version;
     final ReplicaExecutor<P> executor;
     final Runnable onDrained;
     final SlotUsage usage;
@@ -37,7 +38,7 @@ public final class SlotReplica<P> {
             Runnable onDrained,
             SlotUsage usage) {
         this.model = model;
-        this.digest = digest;
+        version = ReplicaVersion.newBuilder().setDigest(digest).build();
         this.priority = priority;
         this.executor = executor;
         this.onDrained = onDrained;
@@ -117,5 +118,10 @@ public final class SlotReplica<P> {
     /** Returns whether a gateway still awaits the reply to any attempt. */
     boolean hasPendingAttempts() {
         return !queue.isEmpty() || started.stream().anyMatch(attempt -> !attempt.isCancelled());
+    }
+
+    /** Distinguishes the replica from another of the same digest. */
+    public void setVersion(ReplicaVersion next) {
+        version = next;
     }
 }

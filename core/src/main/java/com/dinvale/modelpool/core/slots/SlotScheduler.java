@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.Refused;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -164,10 +165,12 @@ public final class SlotScheduler<P> {
     }
 
     @Nullable
-    SlotReplica<P> findAcceptingReplica(String model, String digest) {
+    SlotReplica<P> findAcceptingReplica(String model, String digest, String runtime, long memoryBytes) {
         for (int index = 0; index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
-            if (replica.accepting && replica.model.equals(model) && replica.digest.equals(digest)) {
+            if (replica.accepting
+                    && replica.model.equals(model)
+                    && RolloutRecords.matchesVersion(digest, runtime, memoryBytes, replica.version)) {
                 return replica;
             }
         }

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.RolloutFixture.FIRST;
 import static com.dinvale.modelpool.core.placement.RolloutFixture.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
 import org.junit.jupiter.api.Test;
@@ -148,5 +149,21 @@ class RolloutOutcomeTest {
 
         assertThat(fixture.collectReplies(30)).allMatch(Reply::isSuccess);
         assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void changeOfMemoryFailsNoRunningRequest(int maxModels) {
+        pool.addGateways(1);
+        pool.addWorkers(4, SimulatedPool.createSpec(2, 3072, maxModels));
+        pool.addModels(
+                pool.createModel(MODEL, Priority.STANDARD, 512, 2000, 0, 0).setDeadlineNanos(20_000_000_000L));
+        fixture.rate = 2.5;
+        pool.advanceSeconds(30);
+
+        fixture.editModel("apply", model -> model.setMemoryBytes(600 << 20));
+        fixture.waitForPhase("complete");
+
+        assertThat(pool.describeModel(MODEL).digests().getFirst().failures()).isZero();
     }
 }

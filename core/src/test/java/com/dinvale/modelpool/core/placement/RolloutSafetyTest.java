@@ -116,6 +116,23 @@ class RolloutSafetyTest {
         assertThat(finishRollout()).isEqualTo(expectedPhase);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, complete", "2, halted"})
+    void optionalInputsBeyondTheListedOnesMustStayToo(int nextHash, String expectedPhase) {
+        ModelSignature listed = parseSignature("x:FP32:-1:4", "y:FP32:-1").toBuilder()
+                .setOptionalInputCount(1)
+                .build();
+        pool.signaturesByDigest.put(
+                "model.0", listed.toBuilder().addUnlistedInputHashes(1).build());
+        startPool(2, 0);
+        pool.signaturesByDigest.put(
+                "model.1", listed.toBuilder().addUnlistedInputHashes(nextHash).build());
+
+        pool.startRollout(MODEL, "model.1");
+
+        assertThat(finishRollout()).isEqualTo(expectedPhase);
+    }
+
     /** The last two rows list only some of their optional inputs. */
     @ParameterizedTest
     @CsvSource({
@@ -222,7 +239,7 @@ class RolloutSafetyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 2, 7})
+    @ValueSource(ints = {0, 2, 7, 8})
     void changeOfMemoryReplacesEveryReplica(int reserve) {
         startPool(reserve, 50);
         pool.updateModel(MODEL, model -> model.setMemoryBytes(768 << 20));

@@ -137,6 +137,7 @@ final class SimulatedPool {
                 .setSlotCount(slotCount)
                 .setMemoryBytes(memoryMebibytes << 20)
                 .setMaxModels(maxModels)
+                .setDistinguishesVersions(true)
                 .setCacheBytes(4 * (memoryMebibytes << 20))
                 .build();
     }

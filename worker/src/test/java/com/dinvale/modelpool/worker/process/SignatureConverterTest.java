@@ -25,5 +25,6 @@ class SignatureConverterTest {
                 .hasSize(16)
                 .startsWith("x0");
         assertThat(converted.getOptionalInputCount()).isEqualTo(999);
+        assertThat(converted.getUnlistedInputHashesList()).hasSize(983).doesNotHaveDuplicates();
     }
 }

@@ -2,7 +2,10 @@ package com.dinvale.modelpool.core.placement.state;
 
 import com.dinvale.modelpool.api.proto.ModelSignature;
 import com.dinvale.modelpool.api.proto.TensorSpec;
+import com.dinvale.modelpool.api.tensor.InputHashes;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +20,23 @@ final class SignatureCheck {
             return null;
         }
         List<TensorSpec> nextInputs = listInputs(next);
-        boolean truncated = next.getOptionalInputCount() > next.getOptionalInputsCount();
+        boolean truncated =
+                next.getOptionalInputCount() > next.getOptionalInputsCount() + next.getUnlistedInputHashesCount();
+        Set<Integer> nextHashes = new HashSet<>(next.getUnlistedInputHashesList());
+        nextInputs.forEach(input -> nextHashes.add(InputHashes.computeHash(input)));
         for (TensorSpec input : listInputs(earlier)) {
             TensorSpec other = findByName(nextInputs, input);
-            if (other == null ? !truncated : !hasDatatype(other, input)) {
+            if (other == null
+                    ? !truncated && !nextHashes.contains(InputHashes.computeHash(input))
+                    : !hasDatatype(other, input)) {
                 return "it lacks the " + describeTensor("input", input);
             }
             if (other != null && !acceptsShape(other, input)) {
                 return describeShape("input", other, input);
             }
+        }
+        if (!truncated && !nextHashes.containsAll(earlier.getUnlistedInputHashesList())) {
+            return "it lacks one of the optional inputs after the first " + earlier.getOptionalInputsCount();
         }
         for (TensorSpec input : next.getInputsList()) {
             if (findByName(earlier.getInputsList(), input) == null) {
