@@ -3,10 +3,12 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
 import com.dinvale.modelpool.launcher.Directories;
+import com.dinvale.modelpool.launcher.NamespaceNetwork;
 import com.dinvale.modelpool.launcher.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,11 +17,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,7 +53,11 @@ class ControllerRandomFaultsTest {
         PAUSED_LEADER,
         POWER_FAILURE,
         CHANGE_OF_MEMBERS,
-        FORCED_EPOCH
+        FORCED_EPOCH,
+        PARTITIONED_MINORITY,
+        UNUSABLE_DISKS,
+        RESTORED_COPY,
+        INTERRUPTED_RESTORE
     }
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -65,8 +73,26 @@ class ControllerRandomFaultsTest {
 
     @Test
     void acknowledgedChangesSurviveAndTheGroupServesAgain() throws IOException {
-        try (ControllerFixture started =
-                        new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 3, 5));
+        runFaults(EnumSet.range(Fault.LAGGING_MINORITY, Fault.FORCED_EPOCH), false);
+    }
+
+    /** A long run mixes these faults with the others. */
+    @Test
+    void acknowledgedChangesSurvivePartitionsDiskFaultsAndASecondCluster() throws IOException {
+        Set<Fault> faults = MIN_DURATION.isZero()
+                ? EnumSet.range(Fault.CHANGE_OF_MEMBERS, Fault.INTERRUPTED_RESTORE)
+                : EnumSet.allOf(Fault.class);
+        boolean namespaces = NamespaceNetwork.isSupported();
+        if (!namespaces) {
+            faults.remove(Fault.PARTITIONED_MINORITY);
+        }
+        runFaults(faults, namespaces);
+    }
+
+    private void runFaults(Set<Fault> faults, boolean namespaces) throws IOException {
+        try (ControllerFixture started = new ControllerFixture(
+                        directory.resolve("cluster"),
+                        ClusterSpec.createSmall(1, 3, 5).withNetwork(namespaces, false));
                 CounterClients running = new CounterClients(started, SEED)) {
             fixture = started;
             clients = running;
@@ -78,7 +104,7 @@ class ControllerRandomFaultsTest {
                 backup = ControllerFixture.retryRequest(
                                 () -> fixture.getClient(memberIds.getFirst()).sendRequest("GET", "/v1/snapshot", null))
                         .toString();
-                for (Fault fault : shuffleList(List.of(Fault.values()))) {
+                for (Fault fault : shuffleList(List.copyOf(faults))) {
                     // Groups of one or two have no minority, so most faults should meet a larger one.
                     if (memberIds.size() < 3 && random.nextInt(3) != 0) {
                         changeMembers(3 + 2 * random.nextInt(2));
@@ -107,7 +133,81 @@ class ControllerRandomFaultsTest {
             case POWER_FAILURE -> failPower(selectDisks(selectMinority()));
             case CHANGE_OF_MEMBERS -> changeMembers(1 + random.nextInt(raftAddresses.size()));
             case FORCED_EPOCH -> forceEpoch();
+            case PARTITIONED_MINORITY -> partitionMinority();
+            case UNUSABLE_DISKS -> failDisks();
+            case RESTORED_COPY -> runRestoredCopy();
+            case INTERRUPTED_RESTORE -> interruptRestore();
         }
+    }
+
+    /** The minority includes the leader. One gateway is partitioned too. */
+    private void partitionMinority() {
+        List<String> ids = Stream.concat(
+                        Stream.of("gateway-" + random.nextInt(3), fixture.findLeader()),
+                        shuffleList(memberIds).stream())
+                .distinct()
+                .limit(1 + (memberIds.size() - 1) / 2)
+                .toList();
+        fixture.cluster.getCluster().setPartitioned(ids, true);
+        clients.waitForWrites(5);
+        sleepRandomly();
+        fixture.cluster.getCluster().setPartitioned(ids, false);
+    }
+
+    /** A minority fails its test of the disk through a power failure, and has lost its files of term and vote. */
+    private void failDisks() throws IOException {
+        List<Path> blockedPaths = new ArrayList<>();
+        for (String id : selectMinority()) {
+            stopController(id, false);
+            for (Path file : fixture.findFiles(id, "raft-meta")) {
+                Files.write(file, new byte[0]);
+            }
+            blockedPaths.add(fixture.getDataDirectory(id).resolve("space.probe"));
+            Files.createDirectories(blockedPaths.getLast().resolve("entry"));
+            startController(id, memberIds);
+        }
+        clients.waitForWrites(5);
+        failPower(Map.of());
+        clients.waitForWrites(5);
+        blockedPaths.forEach(path -> Directories.deleteDirectory(path.resolve("entry")));
+    }
+
+    /** The copy has a higher epoch, and the backup's older counter. */
+    private void runRestoredCopy() {
+        AdminClient client = fixture.getClient(memberIds.getFirst());
+        try (RestoredCopy copy = new RestoredCopy(fixture.cluster, directory.resolve("copy"))) {
+            copy.restoreBackup(ControllerFixture.retryRequest(() -> client.sendRequest("GET", "/v1/snapshot", null))
+                    .toString());
+            String body = JsonMapper.shared()
+                    .writeValueAsString(Map.of(
+                            "add", List.of(Map.of("id", RestoredCopy.CONTROLLER_ID, "raft", copy.getRaftAddress()))));
+            TestCluster.waitUntil(
+                    "the copy to be refused",
+                    () -> client.sendRequest("POST", "/v1/members", body).body().contains("another cluster"));
+            clients.waitForWrites(50);
+            clients.waitForResult();
+        }
+    }
+
+    /** Kills a controller at about the time at which its restore suspends the members and stores the epoch. */
+    private void interruptRestore() throws IOException {
+        String target = shuffleList(memberIds).getFirst();
+        long delayNanos = random.nextLong(100_000_000);
+        CompletableFuture<?> restore = CompletableFuture.supplyAsync(
+                () -> fixture.getClient(target).sendRequest("POST", "/v1/snapshot/force", null),
+                Thread::startVirtualThread);
+        TestCluster.waitUntil(
+                "the suspension",
+                () -> restore.isDone()
+                        || !fixture.describeMember(target)
+                                .path("cause")
+                                .asString()
+                                .isEmpty());
+        LockSupport.parkNanos(delayNanos);
+        stopController(target, false);
+        restore.exceptionally(_ -> null).join();
+        sleepRandomly();
+        startController(target, memberIds);
     }
 
     private void restartMinority(int missedWriteCount) throws IOException {
