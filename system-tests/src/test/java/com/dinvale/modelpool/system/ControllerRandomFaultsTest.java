@@ -191,6 +191,9 @@ class ControllerRandomFaultsTest {
 
     /** Kills a controller at about the time at which its restore suspends the members and stores the epoch. */
     private void interruptRestore() throws IOException {
+        // The members start again only if everyone in --peers answers, so this first drops the retired ones from it.
+        failPower(Map.of());
+        memberIds.forEach(this::waitUntilReady);
         String target = shuffleList(memberIds).getFirst();
         long delayNanos = random.nextLong(100_000_000);
         CompletableFuture<?> restore = CompletableFuture.supplyAsync(

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.RecentRevocations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public final class Commands {
     /** Returns the command that makes {@code changed} the next revision, or null if it equals {@code current}. */
     public static StateCommand.@Nullable Builder createPolicyChange(
             PolicySnapshot current, Policy changed, Author author, String summary) {
-        Policy next = changed.toBuilder()
+        Policy next = RecentRevocations.recordRevocations(current.getPolicy(), new PolicySnapshot(changed)).toBuilder()
                 .setClusterId(current.getPolicy().getClusterId())
                 .setRevision(current.getRevision() + 1)
                 .build();

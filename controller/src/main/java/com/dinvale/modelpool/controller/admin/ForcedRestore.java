@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.RecentRevocations;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,10 +45,11 @@ record ForcedRestore(
      * @param majorityRunning whether a majority of them was running, so that {@code surviving} has every committed change
      */
     Selection selectState(@Nullable ReplicatedState surviving, boolean majorityRunning) {
+        List<String> warnings = new ArrayList<>();
+        checkBackupCluster(surviving, warnings);
         ReplicatedState stored = selectStoredState(surviving);
         ReplicatedState recovered = applyGatewayPolicy(stored);
         Policy policy = recovered.policy().getPolicy();
-        List<String> warnings = new ArrayList<>();
         boolean committed = majorityRunning
                 && surviving != null
                 && surviving.policy().getPolicy().equals(policy);
@@ -62,10 +64,9 @@ record ForcedRestore(
         }
         checkForks(stored, policy, warnings);
         if (policy.getRevision() > stored.policy().getRevision()) {
-            warnings.add(
-                    "the record of revocations after revision "
-                            + stored.policy().getRevision()
-                            + " is incomplete: revoked digests stay revoked, but a pool file may approve one again without --reapprove");
+            warnings.add("the record of revocations after revision "
+                    + stored.policy().getRevision() + " is lost; those digests stay revoked, and up to the last "
+                    + RecentRevocations.MAX_COUNT + " need --reapprove");
         }
         ReplicatedState newest = backup == null ? recovered : BackupMerge.mergeBackup(recovered, backup);
         warnings.addAll(describeLostTokens(stored, newest));
@@ -79,6 +80,29 @@ record ForcedRestore(
                 && policy.equals(stored.policy().getPolicy())
                 && !gateways.policies().contains(policy);
         return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
+    }
+
+    /** A backup of a cluster that neither a log nor a gateway holds may replace only an unused cluster. */
+    private void checkBackupCluster(@Nullable ReplicatedState surviving, List<String> warnings) {
+        List<Policy> policies = Stream.concat(
+                        Stream.ofNullable(surviving).map(state -> state.policy().getPolicy()),
+                        gateways.policies().stream())
+                .toList();
+        if (backup == null
+                || policies.isEmpty()
+                || policies.stream().map(Policy::getClusterId).anyMatch(getClusterId(backup)::equals)) {
+            return;
+        }
+        String mismatch = "the backup is of cluster " + getClusterId(backup) + ", and this is cluster "
+                + policies.getFirst().getClusterId();
+        if (policies.stream()
+                .anyMatch(policy ->
+                        policy.getModelsCount() + policy.getClientKeysCount() + policy.getAdminTokenIdsCount() > 0)) {
+            throw new ChangeRefusedException(
+                    mismatch + ", whose models, keys and tokens it would replace. To copy only its models,"
+                            + " restore it without --force; to test it, use an empty cluster");
+        }
+        warnings.add(mismatch + ", which it replaces; the gateways and workers of that cluster are refused");
     }
 
     /** After a rollback the history may have forked. Only that of {@code policy} continues, so the others' changes are lost. */
@@ -162,20 +186,17 @@ record ForcedRestore(
                         .build())
                 .or(() -> gateways.listPolicies(getClusterId(stored)).stream().findFirst())
                 .orElse(null);
-        if (policy == null || policy.getRevision() < stored.policy().getRevision()) {
+        if (policy == null || policy.getRevision() <= stored.policy().getRevision()) {
             return stored;
         }
         StateCommand.Builder command = StateCommand.newBuilder();
         stored.message().getAdminTokensList().stream()
                 .filter(token -> !policy.getAdminTokenIdsList().contains(ReplicatedState.getTokenId(token)))
                 .forEach(token -> command.addRemovedTokens(token.getName()));
-        if (policy.getRevision() > stored.policy().getRevision()) {
-            command.setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
-                    .setHistory(Commands.createHistoryEntry(
-                            Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"));
-        }
-        ReplicatedState next = stored.applyCommand(command.build());
-        return command.hasPolicyUpdate() ? BackupMerge.markRecovered(next) : next;
+        command.setPolicyUpdate(PolicyUpdate.newBuilder().setPolicy(policy))
+                .setHistory(Commands.createHistoryEntry(
+                        Author.ROOT, "recover revision " + policy.getRevision() + " from the running gateways"));
+        return BackupMerge.markRecovered(stored.applyCommand(command.build()));
     }
 
     private ReplicatedState restoreModels(ReplicatedState newest, Policy restored) {

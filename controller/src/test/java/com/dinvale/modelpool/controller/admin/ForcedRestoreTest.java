@@ -15,8 +15,10 @@ import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
+import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +112,42 @@ class ForcedRestoreTest {
         ControllerState.Builder next = state.message().toBuilder();
         PolicyLineage.extendLineage(next.getPolicyBuilder(), segmentId, false);
         return ReplicatedState.parseState(next.build());
+    }
+
+    @Test
+    void poolFileNeedsReapproveAfterARestoreWithoutAFile() {
+        ReplicatedState recovered = restoreWithoutFile();
+        PoolChange change =
+                new PoolChange(backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false);
+
+        assertThatThrownBy(() -> change.checkPreconditions(
+                        recovered.policy(), recovered.message().getRevocationsList()))
+                .hasMessageContainingAll("revoked-after", "needs reapprove");
+    }
+
+    @Test
+    void backupOfAnotherClusterReplacesNoPool() {
+        ReplicatedState foreign = ReplicatedState.parseState(ReplicatedState.createInitial("staging", ENTRY));
+
+        assertThatThrownBy(() -> new ForcedRestore(foreign, NO_GATEWAYS, true, true, true).selectState(newest, true))
+                .hasMessageContaining("the backup is of cluster staging");
+        assertThatThrownBy(() ->
+                        new ForcedRestore(foreign, pollGateway(newest), true, true, true).selectState(null, false))
+                .hasMessageContaining("the backup is of cluster staging");
+    }
+
+    /** A policy that release 0.2.1 has stored lists no tokens. */
+    @Test
+    void gatewaysWithTheRevisionOfTheLogRevokeNoToken() {
+        ReplicatedState logged = newest.applyCommand(StateCommand.newBuilder()
+                .addAddedTokens(createToken("unlisted"))
+                .build());
+
+        ReplicatedState restored = new ForcedRestore(null, pollGateway(logged), false, false, false)
+                .selectState(logged, false)
+                .state();
+
+        assertThat(restored.message().getAdminTokensList()).contains(createToken("unlisted"));
     }
 
     /** Includes the first change of the new leader, which drops the ids of the lost tokens from the policy. */

@@ -49,6 +49,7 @@ public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision
         }
         if (!reapprove) {
             checkRevocations(current, revocations);
+            RecentRevocations.checkModels(current, models);
         }
     }
 

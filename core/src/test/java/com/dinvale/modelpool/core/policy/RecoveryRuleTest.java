@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.MemberStatus.Phase;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.RecoveryRule.Action;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -181,6 +182,22 @@ class RecoveryRuleTest {
                         "c2",
                         status.setId("c2").setRestoring(true).build()),
                 "a forced restore is under way");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-restart-waits-for-absent-member.md", message = "decision beside an absent member")
+    void restartedMemberCompletesAMajorityWhileAnotherIsAbsent() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setLastTerm(2);
+        Map<String, MemberStatus> statuses = Map.of(
+                "c0",
+                status.setId("c0").build(),
+                "c1",
+                status.setId("c1").setPhase(Phase.RUNNING).build());
+
+        assertThat(RecoveryRule.decideStart("c0", group, Set.of(), statuses).action())
+                .as("decision beside an absent member")
+                .isNotEqualTo(Action.WAIT);
     }
 
     @Test
