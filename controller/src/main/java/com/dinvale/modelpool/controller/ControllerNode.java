@@ -172,7 +172,7 @@ public final class ControllerNode implements RunningNode {
         PoolRoutes poolRoutes = new PoolRoutes(
                 next,
                 artifacts,
-                placement::getLiveWorkers,
+                placement::checkReserves,
                 () -> epochs.pollStatuses().values(),
                 loop,
                 adminExecutor);

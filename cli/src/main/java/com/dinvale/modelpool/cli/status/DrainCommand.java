@@ -27,6 +27,8 @@ public final class DrainCommand extends AdminCommand {
     @Option(names = "--no-wait", description = "Return once the worker is cordoned.")
     boolean noWait;
 
+    private boolean live = true;
+
     @Override
     protected void runCommand(AdminClient client) {
         String path = "/v1/workers/" + encodeUriPart(id);
@@ -39,13 +41,23 @@ public final class DrainCommand extends AdminCommand {
         }
         printResult(
                 reply,
-                id + (noWait ? " is cordoned" : " is cordoned and empty") + " at revision "
-                        + reply.path("revision").asLong());
+                id
+                        + (noWait
+                                ? " is cordoned"
+                                : live
+                                        ? " is cordoned and empty"
+                                        : " is lost, its replicas are replaced, and it is cordoned")
+                        + " at revision " + reply.path("revision").asLong());
     }
 
-    private static boolean isEmpty(AdminClient client, String path) {
+    /** A lost worker is listed without replicas, although it may hold the only ready ones. */
+    private boolean isEmpty(AdminClient client, String path) {
         try {
-            return client.getJson(path).path("replicas").isEmpty();
+            JsonNode worker = client.getJson(path);
+            live = worker.path("live").asBoolean();
+            return live
+                    ? worker.path("replicas").isEmpty()
+                    : worker.path("vacated").asBoolean(false);
         } catch (OperationFailedException e) {
             // The cordon is durable, so the next leader continues the drain.
             return false;

@@ -13,7 +13,6 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,9 @@ public final class PoolRoutes {
 
     private final StateWriter writer;
     private final ArtifactLookup store;
-    private final Supplier<List<WorkerSpec>> liveWorkers;
+    /** Throws {@link ReserveCheck.CapacityException} if the reserves of the models do not fit. */
+    private final BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck;
+
     private final Supplier<Collection<MemberStatus>> memberPoller;
     private final NodeLoop loop;
     private final Executor executor;
@@ -56,13 +58,13 @@ public final class PoolRoutes {
     public PoolRoutes(
             StateWriter writer,
             ArtifactLookup store,
-            Supplier<List<WorkerSpec>> liveWorkers,
+            BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck,
             Supplier<Collection<MemberStatus>> memberPoller,
             NodeLoop loop,
             Executor executor) {
         this.writer = writer;
         this.store = store;
-        this.liveWorkers = liveWorkers;
+        this.reserveCheck = reserveCheck;
         this.memberPoller = memberPoller;
         this.loop = loop;
         this.executor = executor;
@@ -211,7 +213,7 @@ public final class PoolRoutes {
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     List<ModelPolicy> models = change.resolveModels(
                             current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
-                    ReserveCheck.checkReserves(current, state.rollouts(), models, liveWorkers.get());
+                    reserveCheck.accept(state, models);
                     changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
                     StateCommand.Builder command = Commands.createPolicyChange(
                             current,

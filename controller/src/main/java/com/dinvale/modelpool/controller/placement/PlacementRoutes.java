@@ -62,10 +62,7 @@ final class PlacementRoutes {
                 routes,
                 "/v1/events",
                 request -> EventQuery.queryEvents(planner.getEvents(), context.getTerm(), getOrigin(), request));
-        addQuery(
-                routes,
-                "/v1/workers/{id}",
-                request -> PlacementJson.createWorker(getWorker(request.getParameter("id")), true));
+        addQuery(routes, "/v1/workers/{id}", request -> describeWorker(request.getParameter("id")));
         routes.addRoute("POST", "/v1/models/{name}/load", this::requestReplica);
         routes.addRoute("POST", "/v1/workers/{id}/drain", this::drainWorker);
         routes.addRoute("POST", "/v1/workers/{id}/uncordon", this::uncordonWorker);
@@ -121,6 +118,11 @@ final class PlacementRoutes {
         ModelView model = describeModel(request.getParameter("name"));
         planner.requestReplica(model.name());
         return CompletableFuture.completedFuture(model);
+    }
+
+    private ObjectNode describeWorker(String id) {
+        return PlacementJson.createWorker(getWorker(id), true)
+                .put("vacated", planner.createInspector().isVacated(id));
     }
 
     private WorkerView getWorker(String id) {

@@ -4,10 +4,10 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
-import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
 import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.service.LeaderContext;
@@ -19,6 +19,8 @@ import com.dinvale.modelpool.core.placement.ClusterInspector;
 import com.dinvale.modelpool.core.placement.Planner;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
 import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.policy.ReserveCheck;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
 import java.util.HashMap;
@@ -59,9 +61,13 @@ public final class PlacementService implements LeaderService {
         summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
-    /** Returns the workers that are live and not cordoned. */
-    public List<WorkerSpec> getLiveWorkers() {
-        return planner.getLiveWorkers();
+    /** Refuses a change to {@code models} that raises a reserve beyond the live workers' totals, or beyond what can be placed. */
+    public void checkReserves(ReplicatedState state, List<ModelPolicy> models) {
+        ReserveCheck.checkReserves(state.policy(), state.rollouts(), models, planner.getLiveWorkers());
+        String unplaceable = planner.createInspector().findUnplaceableReserve(models);
+        if (unplaceable != null) {
+            throw new ReserveCheck.CapacityException(unplaceable);
+        }
     }
 
     /** Returns the ids of the live workers that have the whole artifact on disk. */

@@ -1,9 +1,11 @@
 package com.dinvale.modelpool.core.placement;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.placement.rules.ChangeCheck;
 import com.dinvale.modelpool.core.placement.rules.DrainCheck;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -115,6 +117,32 @@ public final class ClusterInspector {
     /** Returns the reserve that emptying the workers {@code workerIds} would break, or null if there is none. */
     public @Nullable String findBrokenReserve(Set<String> workerIds) {
         return DrainCheck.findBrokenReserve(state, workerIds);
+    }
+
+    /**
+     * Returns whether the pool does not rely on the worker: it has reported that it is empty, or it is lost and the
+     * replicas of its last report have been replaced.
+     */
+    public boolean isVacated(String workerId) {
+        Occupancy occupancy = Objects.requireNonNull(state.findOccupancy(workerId));
+        WorkerReport report = occupancy.getWorker().findLastReport();
+        if (!occupancy.getWorker().isLost()) {
+            return report != null
+                    && report.getReplicasCount() == 0
+                    && occupancy.getReplicas().isEmpty();
+        }
+        return state.getModels().stream()
+                .filter(model -> report == null
+                        || report.getReplicasList().stream()
+                                .anyMatch(status -> status.getModel().equals(model.getName())))
+                .allMatch(model -> state.isReserveSatisfied(model, replica -> replica.isEstablished(state.getNanos()))
+                        && (model.getSlots().getBusySlots() == 0
+                                || state.countReplicas(model, Replica::isServing) > 0));
+    }
+
+    /** Returns the reserve that a change to {@code models} would raise beyond what can be placed, or null. */
+    public @Nullable String findUnplaceableReserve(List<ModelPolicy> models) {
+        return ChangeCheck.findUnplaceableReserve(state, models);
     }
 
     /** Returns the ids of the workers that are lost and have sent nothing for {@code nanos}. */

@@ -19,6 +19,7 @@ import com.dinvale.modelpool.core.placement.rules.DemandRules;
 import com.dinvale.modelpool.core.placement.rules.PrefetchPlan;
 import com.dinvale.modelpool.core.placement.rules.PrefetchRules;
 import com.dinvale.modelpool.core.placement.rules.ReleaseRules;
+import com.dinvale.modelpool.core.placement.rules.Repacker;
 import com.dinvale.modelpool.core.placement.rules.ReserveRules;
 import com.dinvale.modelpool.core.placement.rules.Rule;
 import com.dinvale.modelpool.core.placement.rules.StandbyRules;
@@ -60,6 +61,7 @@ public final class Planner {
     private final WorkerTracker workers;
     private final ModelTracker models;
     private final RolloutTracker rollouts;
+    private final Repacker repacker;
     private final long startNanos;
     private PrefetchPlan prefetchPlan = PrefetchPlan.EMPTY;
     private @Nullable PrefetchRules prefetchPass;
@@ -80,6 +82,7 @@ public final class Planner {
         workers = new WorkerTracker(state, writer, events, livenessClock, term);
         models = new ModelTracker(state);
         rollouts = new RolloutTracker(state, writer, events, term);
+        repacker = new Repacker(state, writer::applyActions);
         startNanos = livenessClock.getNanos();
         nextPrefetchNanos = scheduler.getNanos();
     }
@@ -165,8 +168,16 @@ public final class Planner {
             rollouts.updateRollout(model);
             if (model.hasTarget()) {
                 applyRules(ReleaseRules.RULES, model);
-                applyRules(ReserveRules.RULES, model);
+                if (!repacker.isMoving(model)) {
+                    applyRules(ReleaseRules.SURPLUS_RULES, model);
+                }
+                if (!repacker.isMoving(model) || model.isCritical()) {
+                    applyRules(ReserveRules.RULES, model);
+                }
             }
+        }
+        if (!discovering) {
+            repacker.planRound(state.getRound().index() % ROUNDS_PER_PASS == 0);
         }
         planDemand(dueModels);
         dueModels.forEach(rollouts::updateRouting);
@@ -262,6 +273,7 @@ public final class Planner {
         return !discovering
                 && state.getNanos() - lastDiscoveryNanos >= SETTLE_NANOS
                 && !writer.hasUnsentChanges()
+                && repacker.isIdle()
                 && state.getNanos() - state.getChangedNanos() >= SETTLE_NANOS
                 && state.getOccupancies().stream().allMatch(Planner::isSettled)
                 && state.getModels().stream().noneMatch(Planner::hasPlannedLoad);

@@ -29,7 +29,7 @@ public final class ReserveCheck {
 
     /** The reserves do not fit the live workers. */
     public static final class CapacityException extends ChangeRefusedException {
-        CapacityException(String message) {
+        public CapacityException(String message) {
             super(message);
         }
     }

@@ -126,9 +126,8 @@ final class CandidateScorer {
         ModelState model = request.model();
         int slotCount = occupancy.getWorker().getSpec().getSlotCount();
         double slots = request.reservedSlots();
-        double missingSlots = slots - occupancy.getUnreservedSlots();
-        if (occupancy.hasReplica(replica -> replica.isPinned() && replica.isRetiring())
-                || (missingSlots > SLOT_TOLERANCE && request.purpose() == Purpose.ROLLOUT && slots <= slotCount)) {
+        double missingSlots = slots - occupancy.limitReserve(model, slots);
+        if (missingSlots > SLOT_TOLERANCE && request.purpose() == Purpose.ROLLOUT && slots <= slotCount) {
             return Double.POSITIVE_INFINITY;
         }
         double cost = missingSlots > SLOT_TOLERANCE ? COSTS.missingReserve() * (1 + missingSlots / slots) : 0;

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
@@ -176,18 +177,22 @@ public final class DemandRules {
                         && !replica.isOnTrial()
                         && !state.mustMigrate(replica)
                         && !(halted && replica.isOutdated()));
+        // By then, every replica that a successor could displace has had its minimum residency.
+        boolean lacksCapacity = model.getPendingCause(Purpose.DEMAND) == PendingCause.NO_CAPACITY
+                && model.getPendingNanos(Purpose.DEMAND, nowNanos) > PlacementThresholds.RESIDENCY.minResidencyNanos();
         List<Action> actions = new ArrayList<>();
         for (Replica replica : obsolete) {
             boolean unneeded = !replica.isReady()
                     || model.getSlots().getBusySlots() == 0
                     || (halted && otherServes && replica.isOutdated());
             // Without a successor, the last replica of a busy model stays, unless it holds the memory that its
-            // successor needs.
+            // successor needs, or a drain would never end.
             boolean replaced = replica.isRetiring()
                     && !successorsPending
                     && nowNanos - replica.getRetiringSinceNanos() > WORK.retryNanos() + 2 * WORK.roundNanos()
                     && (otherServes
                             || replica.isOutdated()
+                            || (replica.getWorker().isCordoned() && lacksCapacity)
                             || state.getOccupancy(replica.getWorker()).getSharedSlots() <= 0);
             if ((unneeded || replaced) && replica.getWorker().isAssignable()) {
                 String message = replica.isOutdated()

@@ -18,13 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Releases pinned replicas and reserved slots, but only those without which the reserve is still satisfied. */
 public final class ReleaseRules {
     /** In the order in which they apply. */
-    public static final List<Rule> RULES = List.of(
-            ReleaseRules::evictUnroutable,
-            ReleaseRules::releaseConvertedSlots,
-            ReleaseRules::transferReserves,
-            ReleaseRules::releaseSurplusReplicas,
-            ReleaseRules::cancelSurplusLoads,
-            ReleaseRules::trimSlots);
+    public static final List<Rule> RULES =
+            List.of(ReleaseRules::evictUnroutable, ReleaseRules::releaseConvertedSlots, ReleaseRules::transferReserves);
+
+    /** These follow {@link #RULES}, except while the {@link Repacker} moves the model. */
+    public static final List<Rule> SURPLUS_RULES =
+            List.of(ReleaseRules::releaseSurplusReplicas, ReleaseRules::cancelSurplusLoads, ReleaseRules::trimSlots);
 
     private ReleaseRules() {}
 

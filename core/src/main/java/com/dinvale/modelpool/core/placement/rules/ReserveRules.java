@@ -9,7 +9,6 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
-import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
@@ -28,9 +27,9 @@ import java.util.Set;
 public final class ReserveRules {
     /** In the order in which they apply. */
     public static final List<Rule> RULES = List.of(
+            ReserveRules::addEvenSlots,
             ReserveRules::addMissingReplicas,
             ReserveRules::addMissingSlots,
-            ReserveRules::defragmentWorkers,
             ReserveRules::addReplicasForSlots,
             ReserveRules::unpinForReserve,
             ReserveRules::promoteForSuspectWorkers,
@@ -64,6 +63,19 @@ public final class ReserveRules {
         double slots = shortfall.computeSlotsPerReplica(model);
         return new WorkerSearch(
                 state, new ReplicaRequest(model, ReplicaClass.PINNED, slots, Purpose.RESERVE), loadLimit);
+    }
+
+    /** Ready replicas get their part of the missing slots before new ones, which cannot use them until they have loaded. */
+    private static List<Action> addEvenSlots(ClusterState state, ModelState model) {
+        List<Replica> ready = selectRetained(state, model);
+        Shortfall shortfall = Shortfall.computeForReserve(model, ready);
+        if (shortfall.replicaCount() <= 0) {
+            return List.of();
+        }
+        ready.removeIf(replica -> !replica.isReady());
+        double slots = Math.min(
+                shortfall.slots(), ready.size() * model.getEvenReserveSlots() - Replica.sumReservedSlots(ready));
+        return addSlots(state, model, ready, model.isCritical() ? Math.floor(slots + SLOT_TOLERANCE) : slots);
     }
 
     private static List<Action> addMissingReplicas(ClusterState state, ModelState model) {
@@ -131,7 +143,8 @@ public final class ReserveRules {
         pinned.stream()
                 .filter(replica -> replica.getWorker().isAssignable() && workers.add(replica.getWorker()))
                 .sorted(Comparator.comparingDouble(Replica::getReservedSlots))
-                .forEach(replica -> spareSlots.put(replica, countSpareSlots(state, replica)));
+                .forEach(replica -> spareSlots.put(
+                        replica, state.getOccupancy(replica.getWorker()).limitReserve(model, slots)));
         Map<Replica, Double> slotsByReplica = new LinkedHashMap<>();
         double missingSlots = slots;
         spareSlots.values().removeIf(spare -> spare <= SLOT_TOLERANCE);
@@ -151,34 +164,6 @@ public final class ReserveRules {
             spareSlots.values().removeIf(spare -> spare <= SLOT_TOLERANCE);
         }
         return ReleaseRules.assignSlots(slotsByReplica);
-    }
-
-    /** Another model's pinned replica keeps one shared slot. */
-    private static double countSpareSlots(ClusterState state, Replica replica) {
-        ModelState model = replica.getModel();
-        Occupancy occupancy = state.getOccupancy(replica.getWorker());
-        boolean shared = model.isCritical()
-                && occupancy.hasReplica(other -> other.getModel() != model
-                        && other.isPinned()
-                        && !other.getModel().isCritical());
-        return occupancy.limitReserve(model, occupancy.getSharedSlots() - (shared ? 1 : 0));
-    }
-
-    /** Follows a search of this round that found no capacity. */
-    private static List<Action> defragmentWorkers(ClusterState state, ModelState model) {
-        if (model.getPendingCause(Purpose.RESERVE) != PendingCause.NO_CAPACITY
-                || !model.wasSearchedSince(Purpose.RESERVE, state.getRound().startNanos())) {
-            return List.of();
-        }
-        int missingCount = computeShortfall(state, model).replicaCount();
-        // If this model's replicas were moving for another model, their successors fit nowhere after all.
-        List<Replica> retiring = state.selectReplicas(model, replica -> replica.isPinned() && replica.isRetiring());
-        return (missingCount <= 0 || !retiring.isEmpty()
-                        ? retiring
-                        : Defragmenter.selectMigrations(state, model, missingCount))
-                .stream()
-                        .<Action>map(replica -> new Action.Retire(replica, retiring.isEmpty()))
-                        .toList();
     }
 
     /** A replica that is not in service gives up the memory or the slots that the proven version lacks for its reserve. */

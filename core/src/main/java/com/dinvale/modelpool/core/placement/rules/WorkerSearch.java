@@ -9,6 +9,7 @@ import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
@@ -134,7 +135,8 @@ final class WorkerSearch {
     Shortfall placeReplicas(Shortfall shortfall, int maxCount) {
         Shortfall remaining = shortfall;
         for (int count = 0; count < maxCount && !remaining.isCovered(); count++) {
-            CandidateScorer.Candidate candidate = takeCheapestCandidate();
+            CandidateScorer.Candidate candidate =
+                    takeCheapestCandidate(request.purpose() == Purpose.RESERVE && remaining.replicaCount() <= 0);
             if (candidate == null) {
                 break;
             }
@@ -148,7 +150,8 @@ final class WorkerSearch {
         return remaining;
     }
 
-    private CandidateScorer.@Nullable Candidate takeCheapestCandidate() {
+    /** {@code needsSlots} skips the workers on which the replica could reserve nothing. */
+    private CandidateScorer.@Nullable Candidate takeCheapestCandidate(boolean needsSlots) {
         while (true) {
             Zone zone = zones.values().stream()
                     .min(Comparator.comparingDouble(Zone::getCost))
@@ -156,6 +159,9 @@ final class WorkerSearch {
             CandidateScorer.Candidate ranked = zone == null ? null : zone.candidates.poll();
             if (zone == null || ranked == null) {
                 return null;
+            }
+            if (needsSlots && ranked.occupancy().limitReserve(model, 1) <= PlacementThresholds.SLOT_TOLERANCE) {
+                continue;
             }
             // Earlier evictions may have made this worker's victims more valuable.
             CandidateScorer.Candidate current =
@@ -180,9 +186,7 @@ final class WorkerSearch {
     /** Returns how many of {@code requestedSlots} the replica gets. */
     private double applyCandidate(CandidateScorer.Candidate candidate, double requestedSlots) {
         Occupancy occupancy = candidate.occupancy();
-        double availableSlots = occupancy.limitReserve(model, requestedSlots);
-        boolean reducesShares = model.isCritical() && requestedSlots > 0 && availableSlots == 0;
-        double slots = reducesShares ? 1 : availableSlots;
+        double slots = occupancy.limitReserve(model, requestedSlots);
         Replica existing = candidate.existing();
         remainingLoadCount -= existing == null ? 1 : 0;
         if (existing == null && !Objects.requireNonNull(budget).allowsLoad(occupancy)) {
@@ -191,11 +195,7 @@ final class WorkerSearch {
         }
         for (Replica victim : candidate.victims()) {
             victims.recordEviction(victim);
-            Eviction.Cause cause = victim.getModel() == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
-            actions.add(new Action.Evict(victim, cause, "for a replica of " + model.getName()));
-        }
-        if (reducesShares) {
-            freeOneSlot(occupancy);
+            actions.add(createEviction(victim, model));
         }
         if (existing != null) {
             actions.add(new Action.Assign(existing, request.replicaClass(), slots));
@@ -208,16 +208,10 @@ final class WorkerSearch {
         return slots;
     }
 
-    /** Reduces the guaranteed shares on the worker until one slot is unreserved. Their models reserve elsewhere. */
-    private void freeOneSlot(Occupancy occupancy) {
-        double sharedSlots = occupancy.getSharedSlots();
-        double factor = (sharedSlots - 1) / (sharedSlots - occupancy.getUnreservedSlots());
-        for (Replica replica : occupancy.getReplicas()) {
-            if (replica.getReservedShare() > 0) {
-                double share = replica.getModel().isCritical() ? 0 : replica.getReservedShare() * factor;
-                actions.add(new Action.Assign(replica, replica.getReplicaClass(), share));
-            }
-        }
+    /** Returns the eviction of {@code victim} for a replica of {@code model}. */
+    static Action createEviction(Replica victim, ModelState model) {
+        Eviction.Cause cause = victim.getModel() == model ? Eviction.Cause.REPLACED : Eviction.Cause.DISPLACED;
+        return new Action.Evict(victim, cause, "for a replica of " + model.getName());
     }
 
     boolean isFailing() {

@@ -20,6 +20,9 @@ public sealed interface Action {
     /** Changes the class and the reserve of a replica. */
     record Assign(Replica replica, ReplicaClass replicaClass, double reservedSlots) implements Action {}
 
+    /** Makes a pinned replica elastic, and evictable at once. {@code preempted} says that it has no replacement. */
+    record Unpin(Replica replica, boolean preempted) implements Action {}
+
     /** Unloads a replica. */
     record Evict(Replica replica, Eviction.Cause cause, String message) implements Action {}
 

@@ -103,8 +103,12 @@ public final class ModelState {
     }
 
     /** Returns 2 for critical, 1 for standard and 0 for bulk. */
+    public static int computePriorityRank(ModelPolicy policy) {
+        return policy.getPriority() == Priority.CRITICAL ? 2 : policy.getPriority() == Priority.BULK ? 0 : 1;
+    }
+
     public int getPriorityRank() {
-        return isCritical() ? 2 : policy.getPriority() == Priority.BULK ? 0 : 1;
+        return computePriorityRank(policy);
     }
 
     public boolean hasTarget() {
@@ -123,13 +127,23 @@ public final class ModelState {
     }
 
     /** Exclusive slots are whole ones. */
+    public static double getReserveSlots(ModelPolicy policy) {
+        return policy.getPriority() == Priority.CRITICAL
+                ? Math.ceil(policy.getReserveSlots() - SLOT_TOLERANCE)
+                : policy.getReserveSlots();
+    }
+
     public double getReserveSlots() {
-        return isCritical() ? Math.ceil(policy.getReserveSlots() - SLOT_TOLERANCE) : policy.getReserveSlots();
+        return getReserveSlots(policy);
     }
 
     /** Reserved slots need a pinned replica to be on. */
-    public int getReserveReplicas() {
+    public static int getReserveReplicas(ModelPolicy policy) {
         return Math.max(policy.getReserveReplicas(), policy.getReserveSlots() > 0 ? 1 : 0);
+    }
+
+    public int getReserveReplicas() {
+        return getReserveReplicas(policy);
     }
 
     /** Returns one pinned replica's part of the reserved slots, if all parts are equal. */
@@ -143,8 +157,12 @@ public final class ModelState {
                 1, (int) Math.ceil(PlacementThresholds.ROLLOUT.canaryShare() * getReserveReplicas() - SLOT_TOLERANCE));
     }
 
-    public int getMaxReplicas() {
+    public static int getMaxReplicas(ModelPolicy policy) {
         return policy.hasMaxReplicas() ? policy.getMaxReplicas() : Integer.MAX_VALUE;
+    }
+
+    public int getMaxReplicas() {
+        return getMaxReplicas(policy);
     }
 
     /** Returns how badly the model lacks slots: their utilization, weighted by its priority. */

@@ -76,7 +76,23 @@ public final class Occupancy {
     /** Returns how much of {@code slots} a replica of {@code model} can reserve without reducing another reserve. */
     public double limitReserve(ModelState model, double slots) {
         double unreserved = getUnreservedSlots();
-        return Math.min(slots, model.isCritical() ? Math.floor(unreserved + SLOT_TOLERANCE / 1000) : unreserved);
+        return Math.min(
+                slots,
+                !model.isCritical()
+                        ? unreserved
+                        : limitExclusiveSlots(
+                                unreserved,
+                                getSharedSlots(),
+                                hasReplica(other -> other.getModel() != model
+                                        && other.isPinned()
+                                        && other.getExclusiveSlots() == 0)));
+    }
+
+    /** Returns how many slots can become exclusive. {@code needsSharedSlot} keeps one for other models' pinned replicas. */
+    public static double limitExclusiveSlots(double unreservedSlots, double sharedSlots, boolean needsSharedSlot) {
+        return Math.max(
+                0,
+                Math.min(Math.floor(unreservedSlots + SLOT_TOLERANCE / 1000), sharedSlots - (needsSharedSlot ? 1 : 0)));
     }
 
     /** Returns whether a replica of {@code model} fits beside the other replicas that pass {@code retained}. */

@@ -47,8 +47,14 @@ public final class PlacementThresholds {
             /* prefetchVisitsPerRound= */ 5000,
             /* prefetchScansPerPass= */ 32,
             /* prefetchPauseFactor= */ 10,
-            /* defragmentationMissCount= */ 8,
+
             /* deferralRoundCount= */ 64);
+    public static final Repacking REPACKING = new Repacking(
+            /* maxChainLength= */ 3,
+            /* visitsPerSearch= */ 100_000,
+            /* maxOpenSteps= */ 48,
+            /* retryNanos= */ 5 * SECOND);
+
     public static final Loads LOADS = new Loads(
             /* minBackoffNanos= */ 500 * MILLISECOND,
             /* maxBackoffNanos= */ 16 * SECOND,
@@ -176,7 +182,6 @@ public final class PlacementThresholds {
      * @param prefetchVisitsPerRound the workers and copies that one round visits to plan prefetches
      * @param prefetchScansPerPass the models after this many with missing copies are planned when those are done
      * @param prefetchPauseFactor the next pass over the prefetches begins after this multiple of the time of the last
-     * @param defragmentationMissCount after this many workers that cannot be freed, the pool counts as full
      * @param deferralRoundCount changes that are not urgent reach every worker within this many rounds
      */
     public record Work(
@@ -188,8 +193,18 @@ public final class PlacementThresholds {
             int prefetchVisitsPerRound,
             int prefetchScansPerPass,
             int prefetchPauseFactor,
-            int defragmentationMissCount,
+
             int deferralRoundCount) {}
+
+    /**
+     * How far the search for moves of pinned replicas goes.
+     *
+     * @param maxChainLength a replica may move for one that moves for another, up to this many in all
+     * @param visitsPerSearch the workers and replicas that one search considers; bounds its duration
+     * @param maxOpenSteps the steps over which a search backtracks; bounds its stack
+     * @param retryNanos a search that found nothing is repeated after this long, or when its input changes
+     */
+    public record Repacking(int maxChainLength, int visitsPerSearch, int maxOpenSteps, long retryNanos) {}
 
     /**
      * How loads are limited and retried.
@@ -267,7 +282,7 @@ public final class PlacementThresholds {
     /**
      * The costs by which workers are ranked. They have no unit; mainly their order matters.
      *
-     * @param reducedShare for an exclusive slot that must be taken from other models' guaranteed shares
+     * @param reducedShare for a worker on which guaranteed shares must move before a slot can be exclusive
      * @param lastSharedSlot for making a worker's last shared slot exclusive
      * @param missedSlot per slot that a victim's model would lack, times its priority's rank
      * @param missingReserve for a worker that cannot give a pinned replica its slots

@@ -11,14 +11,17 @@ import java.util.List;
 
 /** A replica that a worker has or has been assigned. It leaves the planner's state when it is evicted. */
 public final class Replica {
+    /** Stands for the reserved slots of a replica that is not pinned. */
+    public static final double UNPINNED = -1;
+
     private final WorkerState worker;
     private final ReplicaVersion version;
     private final long createdNanos;
     private ModelState model;
     private ReplicaState state = ReplicaState.FETCHING;
     private ReplicaClass replicaClass = ReplicaClass.STANDBY;
-    /** The worker was last sent, or last reported, the class {@code PINNED}. */
-    private boolean pinnedOnWorker;
+    private double sentSlots = UNPINNED;
+    private double reportedSlots = UNPINNED;
 
     private double reservedSlots;
     private boolean exclusive;
@@ -86,6 +89,16 @@ public final class Replica {
         return reservedSlots;
     }
 
+    /** Returns the reserved slots that the worker was last sent or last reported, or {@link #UNPINNED}. */
+    public double getSentSlots() {
+        return sentSlots;
+    }
+
+    /** Returns the reserved slots that the worker has reported and will keep, or {@link #UNPINNED}. */
+    public double getConfirmedSlots() {
+        return Math.min(reservedSlots, Math.min(sentSlots, reportedSlots));
+    }
+
     public int getExclusiveSlots() {
         return exclusive ? (int) reservedSlots : 0;
     }
@@ -100,7 +113,7 @@ public final class Replica {
 
     /** Returns whether the worker would refuse to give the replica's memory to another model. */
     public boolean isProtected() {
-        return isPinned() || pinnedOnWorker;
+        return isPinned() || isPinnedOnWorker();
     }
 
     public boolean isStandby() {
@@ -164,7 +177,7 @@ public final class Replica {
     }
 
     boolean isPinnedOnWorker() {
-        return pinnedOnWorker;
+        return sentSlots != UNPINNED;
     }
 
     /** Returns whether anything that planning depends on has changed. */
@@ -173,7 +186,8 @@ public final class Replica {
         boolean changed =
                 replicaClass != status.getReplicaClass() || reservedSlots != slots || state != status.getState();
         setReserve(status.getReplicaClass(), slots, status.getExclusiveSlots() > 0);
-        pinnedOnWorker = isPinned();
+        sentSlots = isPinned() ? reservedSlots : UNPINNED;
+        reportedSlots = sentSlots;
         readyNanos = isReady() ? readyNanos : nowNanos;
         state = status.getState();
         return changed;
@@ -181,7 +195,7 @@ public final class Replica {
 
     /** Returns the replica as an assignment names it, and takes that as sent. */
     DesiredReplica takeDesired() {
-        pinnedOnWorker = isPinned();
+        sentSlots = isPinned() ? reservedSlots : UNPINNED;
         return DesiredReplica.newBuilder()
                 .setModel(model.getName())
                 .setDigest(version.getDigest())

@@ -78,6 +78,18 @@ public final class StateWriter {
                     events.addEvent(kind, replica, wasPinned ? "surplus" : "reserve", "");
                 }
             }
+            case Action.Unpin(Replica replica, boolean preempted) -> {
+                assignReplica(replica, ReplicaClass.ELASTIC, 0);
+                events.addEvent(
+                        PlacementEvent.Kind.UNPIN,
+                        replica,
+                        preempted ? "preempted" : "surplus",
+                        preempted ? "a critical reserve fits nowhere else" : "");
+                if (replica.isProtected()) {
+                    // A worker refuses to displace a replica that it knows as pinned.
+                    assignments.flushWorker(replica.getWorker());
+                }
+            }
             case Action.Evict(Replica replica, Eviction.Cause cause, String message) ->
                 evictReplica(replica, cause, message);
             case Action.Retire(Replica replica, boolean retiring) -> {

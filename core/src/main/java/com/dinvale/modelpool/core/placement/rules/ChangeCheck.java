@@ -1,0 +1,80 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.PendingCause;
+import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
+import com.dinvale.modelpool.core.placement.state.Purpose;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that the reserves that a change of the pool raises can be placed, with the search that the planner uses. */
+public final class ChangeCheck {
+    private ChangeCheck() {}
+
+    /** Returns the raised reserve among {@code models} that would not fit beside the others, or null if there is none. */
+    public static @Nullable String findUnplaceableReserve(ClusterState state, List<ModelPolicy> models) {
+        Map<String, Reserve> reserves = new HashMap<>();
+        List<Reserve> required = new ArrayList<>();
+        boolean anyRaised = false;
+        for (ModelPolicy policy : models) {
+            ModelState model = state.findModel(policy.getName());
+            // A new version is the matter of its rollout, and a runtime that no worker allows is shown by describe.
+            ReplicaVersion version = model != null && model.hasTarget()
+                    ? model.getRollout().getSafeVersion()
+                    : ReplicaVersion.newBuilder()
+                            .setMemoryBytes(policy.getMemoryBytes())
+                            .build();
+            Reserve reserve = Reserve.of(
+                    policy,
+                    version.toBuilder()
+                            .setMemoryBytes(Math.min(version.getMemoryBytes(), policy.getMemoryBytes()))
+                            .build());
+            // The replicas of a model whose memory shrinks are placed anew.
+            if (version.getMemoryBytes() <= policy.getMemoryBytes()) {
+                reserves.put(policy.getName(), reserve);
+            }
+            boolean raised = exceedsReserve(
+                    reserve, Reserve.of(model == null ? ModelPolicy.getDefaultInstance() : model.getPolicy(), version));
+            anyRaised |= raised;
+            if (model == null
+                    || (!hasRecentFailure(state, model)
+                            && (raised || model.getPendingCause(Purpose.RESERVE) != PendingCause.NO_CAPACITY))) {
+                required.add(reserve);
+            }
+        }
+        if (!anyRaised) {
+            return null;
+        }
+        required.sort(Comparator.comparing((Reserve reserve) -> !reserve.critical())
+                .thenComparingLong(reserve -> -reserve.version().getMemoryBytes()));
+        TrialLayout layout = new TrialLayout(state, Repacker::isUsable, model -> reserves.get(model.getName()));
+        required.forEach(reserve -> layout.listBySlots(reserve).reversed().stream()
+                .skip(reserve.maxReplicas())
+                .forEach(entry -> layout.revokeSlots(entry, TrialLayout.UNPINNED, false)));
+        LayoutSearch.Failure failure = LayoutSearch.completeReserves(state, layout, required);
+        return failure == null || failure.exhausted()
+                ? null
+                : failure.formatMessage("beside the other reserves, the live workers");
+    }
+
+    private static boolean exceedsReserve(Reserve next, Reserve previous) {
+        return next.replicaCount() > previous.replicaCount()
+                || next.slots() > previous.slots()
+                || (next.replicaCount() > 0 && next.maxReplicas() < previous.maxReplicas())
+                || (next.critical() && !previous.critical());
+    }
+
+    /** The search avoids workers on which loads have failed, but a failure must not refuse the change that repairs it. */
+    private static boolean hasRecentFailure(ClusterState state, ModelState model) {
+        PlacementEvent failure = model.findLastFailure();
+        return failure != null && state.getNanos() - failure.nanos() <= PlacementThresholds.LOADS.failureExpiryNanos();
+    }
+}

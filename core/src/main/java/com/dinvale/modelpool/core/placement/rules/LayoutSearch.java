@@ -1,0 +1,438 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import static com.dinvale.modelpool.core.placement.rules.TrialLayout.UNPINNED;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.REPACKING;
+import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
+
+import com.dinvale.modelpool.core.placement.rules.TrialLayout.Capacity;
+import com.dinvale.modelpool.core.placement.rules.TrialLayout.Entry;
+import com.dinvale.modelpool.core.placement.rules.TrialLayout.Node;
+import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+import com.dinvale.modelpool.core.placement.state.Shortfall;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches a {@link TrialLayout} for chains of moves. A move adds a replica or slots elsewhere before it releases them, so
+ * no reserve shrinks on the way (journal/placement-repacking.md).
+ *
+ * <p>The search backtracks: a method with a parameter {@code next} makes a change and calls it for the remaining work. If
+ * the method returns false, the layout is as it was.
+ */
+final class LayoutSearch {
+    enum Mode {
+        /** A replica that moves may be split into several. */
+        REPAIR,
+        /** Non-critical reserves give way without a replacement. */
+        PREEMPT,
+        /** No model ends with more replicas than it has. */
+        COMPACT
+    }
+
+    /**
+     * The totals that a model must reach.
+     *
+     * @param source the entry that is then released or reduced, and so must not grow
+     * @param parent the goal that needs the capacity of {@code source}
+     */
+    private record Goal(
+            Reserve reserve,
+            int replicaCount,
+            double slots,
+            long maxCount,
+            Predicate<Node> destinations,
+            @Nullable Entry source,
+            @Nullable Goal parent) {
+        Goal(Reserve reserve, int replicaCount, double slots) {
+            this(reserve, replicaCount, slots, reserve.maxReplicas(), _ -> true, null, null);
+        }
+
+        Goal(Reserve reserve) {
+            this(reserve, reserve.replicaCount(), reserve.slots());
+        }
+
+        boolean involvesModel(String name) {
+            return reserve.name().equals(name) || (parent != null && parent.involvesModel(name));
+        }
+    }
+
+    /**
+     * One way to get closer to {@code goal}: {@code entry}, which may be new, gains {@code minSlots} to {@code maxSlots}.
+     *
+     * @param replaced the entry that a new one replaces, because the model may have no more
+     */
+    private record Growth(
+            Goal goal,
+            Entry entry,
+            double minSlots,
+            double maxSlots,
+            @Nullable Entry replaced) {
+        Capacity computeCapacity(List<Entry> removed) {
+            return entry.node.computeCapacity(goal.reserve(), removed);
+        }
+
+        boolean hasSlots(Capacity capacity) {
+            return capacity.sharedSlots() > 0 && capacity.spareSlots() >= minSlots;
+        }
+
+        boolean fitsWithout(List<Entry> removed) {
+            Capacity capacity = computeCapacity(removed);
+            return hasSlots(capacity) && (entry.slots != UNPINNED || capacity.fitsReplica());
+        }
+    }
+
+    private final ClusterState state;
+    private final TrialLayout layout;
+    private final Mode mode;
+    private final Map<Reserve, List<Node>> destinationsByReserve = new HashMap<>();
+    private final Comparator<Entry> leastValuableFirst;
+    private int remainingVisitCount = REPACKING.visitsPerSearch();
+    private int committedStepCount;
+    private int nodeCursor;
+
+    LayoutSearch(ClusterState state, TrialLayout layout, Mode mode) {
+        this.state = state;
+        this.layout = layout;
+        this.mode = mode;
+        committedStepCount = layout.getSteps().size();
+        leastValuableFirst = Comparator.comparing((Entry entry) -> entry.counted)
+                .thenComparingInt(entry -> entry.reserve.priorityRank())
+                .thenComparingInt(entry -> -layout.getEntries(entry.reserve).size());
+    }
+
+    /** A reserve that a search left with {@code shortfall}. {@code exhausted} says that it ran out of visits. */
+    record Failure(Reserve reserve, Shortfall shortfall, boolean exhausted) {
+        String formatMessage(String workers) {
+            return shortfall.replicaCount() > 0
+                    ? String.format(
+                            Locale.ROOT,
+                            "models[%s].reserve.replicas is %d, but %s can hold only %d",
+                            reserve.name(),
+                            reserve.replicaCount(),
+                            workers,
+                            reserve.replicaCount() - shortfall.replicaCount())
+                    : String.format(
+                            Locale.ROOT,
+                            "models[%s].reserve.slots is %.2f, but %s can hold only %.2f",
+                            reserve.name(),
+                            reserve.slots(),
+                            workers,
+                            reserve.slots() - shortfall.slots());
+        }
+    }
+
+    /** Completes all of {@code reserves} and returns null, or changes nothing. */
+    static @Nullable Failure completeReserves(ClusterState state, TrialLayout layout, List<Reserve> reserves) {
+        int stepCount = layout.getSteps().size();
+        LayoutSearch search = new LayoutSearch(state, layout, Mode.REPAIR);
+        List<Reserve> incomplete = reserves.stream()
+                .filter(reserve -> !layout.computeShortfall(reserve).isCovered())
+                .toList();
+        for (Reserve reserve : incomplete) {
+            search.growReserve(reserve, reserve.replicaCount(), reserve.slots());
+            Shortfall shortfall = layout.computeShortfall(reserve);
+            if (!shortfall.isCovered()) {
+                layout.rollBack(stepCount);
+                LayoutSearch joint = new LayoutSearch(state, layout, Mode.REPAIR);
+                return joint.deepenSearch(depth -> joint.reachAll(incomplete, depth))
+                        ? null
+                        : new Failure(reserve, shortfall, search.remainingVisitCount <= 0);
+            }
+        }
+        return null;
+    }
+
+    /** Brings the model as close to {@code replicaCount} and {@code slots} as it can, and returns whether it gained any. */
+    boolean growReserve(Reserve reserve, int replicaCount, double slots) {
+        int stepCount = layout.getSteps().size();
+        Goal goal = new Goal(reserve, replicaCount, slots);
+        List<Node> nodes = layout.getNodes();
+        // Free capacity takes one pass, however many replicas are missing.
+        Shortfall missing = computeShortfall(goal);
+        for (int count = 0; count < nodes.size() && missing.replicaCount() > 0 && remainingVisitCount > 0; count++) {
+            Growth growth = findGrowth(goal, missing, nodes.get(nodeCursor++ % nodes.size()));
+            if (growth != null
+                    && growth.fitsWithout(List.of())
+                    && growth.computeCapacity(List.of()).spareSlots() >= growth.maxSlots() - SLOT_TOLERANCE) {
+                applyGrowth(growth, () -> true);
+                missing = computeShortfall(goal);
+            }
+        }
+        while (!computeShortfall(goal).isCovered() && deepenSearch(depth -> growOnce(goal, depth, () -> true))) {}
+        return layout.getSteps().size() > stepCount;
+    }
+
+    /** Moves the slots of {@code entry} to the model's other replicas, and releases it, after up to {@code chainLength} other moves. */
+    boolean mergeEntry(Entry entry, int chainLength) {
+        committedStepCount = layout.getSteps().size();
+        return releaseEntry(entry, layout.getEntries(entry.reserve).size(), _ -> true, null, chainLength, () -> true);
+    }
+
+    /** Moves {@code entry} to free capacity on one of {@code destinations}. */
+    boolean moveEntry(Entry entry, Predicate<Node> destinations) {
+        committedStepCount = layout.getSteps().size();
+        return releaseEntry(entry, getMaxCount(entry.reserve) + 1, destinations, null, 0, () -> true);
+    }
+
+    /** Tries the shortest chains first. */
+    private boolean deepenSearch(IntPredicate search) {
+        committedStepCount = layout.getSteps().size();
+        return IntStream.rangeClosed(0, REPACKING.maxChainLength()).anyMatch(search);
+    }
+
+    private long getMaxCount(Reserve reserve) {
+        return mode == Mode.COMPACT ? layout.getEntries(reserve).size() : reserve.maxReplicas();
+    }
+
+    private Shortfall computeShortfall(Goal goal) {
+        return new Shortfall(
+                goal.replicaCount() - layout.getEntries(goal.reserve()).size(),
+                goal.slots() - layout.sumSlots(goal.reserve()));
+    }
+
+    private boolean reachAll(List<Reserve> reserves, int depth) {
+        return reserves.isEmpty()
+                || reachGoal(
+                        new Goal(reserves.getFirst()),
+                        depth,
+                        () -> reachAll(reserves.subList(1, reserves.size()), depth));
+    }
+
+    private boolean reachGoal(Goal goal, int depth, BooleanSupplier next) {
+        return computeShortfall(goal).isCovered()
+                ? next.getAsBoolean()
+                : growOnce(goal, depth, () -> reachGoal(goal, depth, next));
+    }
+
+    /** Adds one replica or some slots, after a chain of at most {@code depth} moves. */
+    private boolean growOnce(Goal goal, int depth, BooleanSupplier next) {
+        if (remainingVisitCount <= 0 || layout.getSteps().size() - committedStepCount > REPACKING.maxOpenSteps()) {
+            return false;
+        }
+        return visitNodes(
+                        goal,
+                        listDestinations(goal.reserve()),
+                        growth -> growth.fitsWithout(List.of()) && applyGrowth(growth, next))
+                || (depth > 0
+                        && visitNodes(
+                                goal,
+                                listSources(goal.reserve()),
+                                growth -> !growth.fitsWithout(List.of())
+                                        && freeCapacity(growth, listMovable(growth), depth - 1, next)));
+    }
+
+    /** Tries the model's own workers, those with the fewest slots first, and then {@code nodes}. */
+    private boolean visitNodes(Goal goal, List<Node> nodes, Predicate<Growth> visitor) {
+        Shortfall missing = computeShortfall(goal);
+        Set<Node> ordered = new LinkedHashSet<>();
+        if (missing.replicaCount() <= 0) {
+            layout.listBySlots(goal.reserve()).forEach(entry -> ordered.add(entry.node));
+        }
+        ordered.addAll(nodes);
+        remainingVisitCount -= 1 + ordered.size();
+        for (Node node : ordered) {
+            Growth growth = findGrowth(goal, missing, node);
+            if (growth != null && visitor.test(growth)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the workers that may have free capacity: first those with the slots, and of those, with a replica to pin. */
+    private List<Node> listDestinations(Reserve reserve) {
+        List<Node> changed =
+                layout.getSteps().stream().map(step -> step.entry().node).toList();
+        List<Node> free = destinationsByReserve.computeIfAbsent(reserve, _ -> {
+            remainingVisitCount -= layout.getNodes().size();
+            double evenSlots = reserve.slots() / Math.max(1, reserve.replicaCount());
+            Stream<Node> fitting = layout.getNodes().stream()
+                    .filter(node -> node.computeCapacity(reserve, List.of()).fitsReplica())
+                    .sorted(Comparator.comparing((Node node) ->
+                                    node.computeCapacity(reserve, List.of()).spareSlots() < evenSlots)
+                            .thenComparing(node -> !node.occupancy.hasReplica(
+                                    replica -> replica.getModel().getName().equals(reserve.name()))));
+            return Stream.concat(fitting, changed.stream()).toList();
+        });
+        return Stream.concat(free.stream(), changed.stream()).toList();
+    }
+
+    /** Returns the workers on which to free capacity. Preemption begins where it costs least. */
+    private List<Node> listSources(Reserve reserve) {
+        return mode != Mode.PREEMPT
+                ? layout.getNodes()
+                : layout.getNodes().stream()
+                        .filter(node -> !node.entries.isEmpty())
+                        .map(node -> Collections.min(node.entries, leastValuableFirst))
+                        .sorted(leastValuableFirst.thenComparingDouble(entry -> -entry.node
+                                .computeCapacity(reserve, List.of(entry))
+                                .spareSlots()))
+                        .map(entry -> entry.node)
+                        .toList();
+    }
+
+    private List<Entry> listMovable(Growth growth) {
+        return growth.entry().node.entries.stream()
+                .filter(entry -> (entry.counted || isPreemptible(entry))
+                        && !growth.goal().involvesModel(entry.reserve.name()))
+                .sorted(leastValuableFirst)
+                .toList();
+    }
+
+    private boolean isPreemptible(Entry entry) {
+        return mode == Mode.PREEMPT && !entry.reserve.critical();
+    }
+
+    private @Nullable Growth findGrowth(Goal goal, Shortfall missing, Node node) {
+        Reserve reserve = goal.reserve();
+        double minSlots = reserve.critical() ? 1 : SLOT_TOLERANCE;
+        Entry existing = node.findEntry(reserve);
+        if (existing != null) {
+            return missing.replicaCount() > 0 || existing == goal.source()
+                    ? null
+                    : new Growth(goal, existing, minSlots, missing.slots(), null);
+        }
+        if (!canLoad(reserve, node) || !goal.destinations().test(node)) {
+            return null;
+        }
+        Entry added = new Entry(node, reserve, reserve.version(), true);
+        if (missing.replicaCount() > 0) {
+            double slots = Math.max(0, missing.slots()) / missing.replicaCount();
+            return new Growth(goal, added, 0, reserve.critical() ? Math.ceil(slots) : slots, null);
+        }
+        if (layout.getEntries(reserve).size() < goal.maxCount()) {
+            return new Growth(goal, added, minSlots, missing.slots(), null);
+        }
+        return layout.getEntries(reserve).stream()
+                .filter(entry -> entry != goal.source())
+                .min(Comparator.comparingDouble(entry -> entry.slots))
+                .map(entry -> new Growth(goal, added, entry.slots + minSlots, entry.slots + missing.slots(), entry))
+                .orElse(null);
+    }
+
+    /** A critical reserve must not wait for a move whose loads keep failing. */
+    private boolean canLoad(Reserve reserve, Node node) {
+        ModelState model = state.findModel(reserve.name());
+        WorkerState worker = node.getWorker();
+        long nowNanos = state.getRound().startNanos();
+        return worker.allowsRuntime(reserve.version())
+                && (reserve.critical()
+                        ? !worker.getBackoffs().isDelayed(reserve.name(), nowNanos)
+                        : !worker.getBackoffs().isFailing(reserve.name(), nowNanos))
+                && (model == null || !model.isFailingToLoad(nowNanos));
+    }
+
+    /** Moves slots or replicas of {@code movable} away until {@code growth} fits, and applies it. It uses the shortest prefix first. */
+    private boolean freeCapacity(Growth growth, List<Entry> movable, int depth, BooleanSupplier next) {
+        if (growth.fitsWithout(List.of())) {
+            return applyGrowth(growth, next);
+        }
+        for (int index = 0; index < movable.size() && remainingVisitCount-- > 0; index++) {
+            Entry entry = movable.get(index);
+            List<Entry> earlier = movable.subList(0, index);
+            List<Entry> prefix = movable.subList(0, index + 1);
+            if (entry.slots == UNPINNED || !growth.fitsWithout(prefix)) {
+                continue;
+            }
+            double slots = computeSlotsToMove(growth, entry, earlier);
+            BooleanSupplier afterSlots = () -> freeCapacity(growth, prefix, depth, next);
+            BooleanSupplier afterReplica = () -> freeCapacity(growth, earlier, depth, next);
+            boolean found = isPreemptible(entry)
+                    ? (slots > SLOT_TOLERANCE
+                                    && tryChange(
+                                            () -> layout.revokeSlots(entry, entry.slots - slots, true), afterSlots))
+                            || tryChange(() -> layout.revokeSlots(entry, UNPINNED, true), afterReplica)
+                    : (slots > SLOT_TOLERANCE && moveSlots(entry, slots, growth.goal(), depth, afterSlots))
+                            || releaseEntry(
+                                    entry,
+                                    getMaxCount(entry.reserve) + 1,
+                                    _ -> true,
+                                    growth.goal(),
+                                    depth,
+                                    afterReplica);
+            if (found) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns how many slots {@code entry} should give up; none if it is the replica itself that is in the way. */
+    private double computeSlotsToMove(Growth growth, Entry entry, List<Entry> earlier) {
+        Capacity capacity = growth.computeCapacity(isPreemptible(entry) ? earlier : List.of());
+        if (growth.hasSlots(capacity)
+                || (growth.entry().slots == UNPINNED
+                        && !growth.computeCapacity(earlier).fitsReplica())) {
+            return 0;
+        }
+        double requiredSlots = growth.goal().reserve().critical() ? growth.minSlots() : growth.maxSlots();
+        return Math.min(entry.slots, entry.reserve.critical() ? 1 : requiredSlots - capacity.unreservedSlots());
+    }
+
+    /** Moves up to {@code slots} from {@code entry} to one other worker. */
+    private boolean moveSlots(Entry entry, double slots, Goal parent, int depth, BooleanSupplier next) {
+        Reserve reserve = entry.reserve;
+        double minSlots = layout.computeMinimum(reserve).slots();
+        Goal goal = new Goal(reserve, 0, minSlots + slots, getMaxCount(reserve), _ -> true, entry, parent);
+        BooleanSupplier release = () -> tryChange(
+                () -> layout.setSlots(entry, Math.max(0, entry.slots - (layout.sumSlots(reserve) - minSlots))), next);
+        return computeShortfall(goal).isCovered() ? release.getAsBoolean() : growOnce(goal, depth, release);
+    }
+
+    /** Replaces {@code entry} with at most {@code maxCount} replicas at a time, itself included, and releases it. */
+    private boolean releaseEntry(
+            Entry entry,
+            long maxCount,
+            Predicate<Node> destinations,
+            @Nullable Goal parent,
+            int depth,
+            BooleanSupplier next) {
+        Shortfall minimum = layout.computeMinimum(entry.reserve);
+        Goal goal = new Goal(
+                entry.reserve,
+                minimum.replicaCount() + 1,
+                minimum.slots() + entry.slots,
+                maxCount,
+                destinations,
+                entry,
+                parent);
+        return reachGoal(goal, depth, () -> tryChange(() -> layout.setSlots(entry, UNPINNED), next));
+    }
+
+    private boolean applyGrowth(Growth growth, BooleanSupplier next) {
+        return tryChange(
+                () -> {
+                    double slots = Math.min(
+                            growth.maxSlots(), growth.computeCapacity(List.of()).spareSlots());
+                    layout.setSlots(growth.entry(), Math.max(0, growth.entry().slots) + slots);
+                    if (growth.replaced() != null) {
+                        layout.setSlots(growth.replaced(), UNPINNED);
+                    }
+                },
+                next);
+    }
+
+    private boolean tryChange(Runnable change, BooleanSupplier next) {
+        int stepCount = layout.getSteps().size();
+        change.run();
+        if (next.getAsBoolean()) {
+            return true;
+        }
+        layout.rollBack(stepCount);
+        return false;
+    }
+}

@@ -1,0 +1,31 @@
+package com.dinvale.modelpool.core.placement.rules;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.placement.state.ModelState;
+
+/** What one model's pinned replicas must add up to. {@code version} is the one that a new replica gets. */
+record Reserve(
+        String name,
+        ReplicaVersion version,
+        int priorityRank,
+        boolean critical,
+        int replicaCount,
+        double slots,
+        int maxReplicas) {
+    static Reserve of(ModelState model) {
+        return of(model.getPolicy(), model.getRollout().getSafeVersion());
+    }
+
+    static Reserve of(ModelPolicy policy, ReplicaVersion version) {
+        return new Reserve(
+                policy.getName(),
+                version,
+                ModelState.computePriorityRank(policy),
+                policy.getPriority() == Priority.CRITICAL,
+                ModelState.getReserveReplicas(policy),
+                ModelState.getReserveSlots(policy),
+                ModelState.getMaxReplicas(policy));
+    }
+}
