@@ -39,6 +39,13 @@ public final class Main {
         if (Boolean.getBoolean("modelpool.preload")) {
             preloadLibraries();
         }
+        for (String argument : arguments) {
+            if (argument.contains("\uFFFD")) {
+                System.err.println("modelpool: argument '" + argument + "' is not valid text in the locale's encoding, "
+                        + System.getProperty("native.encoding"));
+                System.exit(2);
+            }
+        }
         CommandLine commandLine = createCommandLine(arguments);
         int status = commandLine.execute(arguments);
         if (status == 0 && System.out.checkError()) {

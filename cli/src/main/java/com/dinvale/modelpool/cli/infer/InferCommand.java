@@ -15,7 +15,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -73,11 +72,9 @@ public final class InferCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         RequestCodec codec = new JsonCodec(model, digest, JsonCodec.WHOLE_BODY);
-        List<Tensor> inputs = readInputs(codec);
-        Duration shortestTimeout = Collections.min(List.of(timeout, Duration.ofNanos(codec.getTimeoutNanos())));
-        InferenceRequest request = InferenceRequest.create(model, inputs, shortestTimeout)
-                .withVersion(digest)
-                .withId(codec.getRequestId());
+        InferenceRequest request = input.requestFile != null
+                ? InputFiles.readRequest(input.requestFile, codec, timeout)
+                : InferenceRequest.create(model, readInputs(), timeout).withVersion(digest);
         try (ModelPoolClient client = gateways.createClientBuilder().build()) {
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
@@ -99,10 +96,7 @@ public final class InferCommand implements Callable<Integer> {
                 + (failure.fallback().isEmpty() ? "" : " (fallback: " + failure.fallback() + ")"));
     }
 
-    private List<Tensor> readInputs(RequestCodec codec) {
-        if (input.requestFile != null) {
-            return InputFiles.readRequest(input.requestFile, codec);
-        }
+    private List<Tensor> readInputs() {
         return input.dataFile != null
                 ? InputFiles.readData(input.dataFile, inputName)
                 : List.of(Tensor.createBytes(

@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
+import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +15,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Reads the inputs of a request from a user's file. */
@@ -25,8 +29,8 @@ final class InputFiles {
         return List.of(Tensor.createBytes(inputName, readFile(file)));
     }
 
-    /** Reads a request in the format of {@code codec}. */
-    static List<Tensor> readRequest(Path file, RequestCodec codec) {
+    /** Reads a request in the format of {@code codec}. Its timeout is at most {@code maxTimeout}. */
+    static InferenceRequest readRequest(Path file, RequestCodec codec, Duration maxTimeout) {
         ByteBuf body = Unpooled.wrappedBuffer(readFile(file));
         ByteBuf batch;
         try {
@@ -36,7 +40,15 @@ final class InputFiles {
             throw new InvalidInputException(file + ": " + e.getMessage(), e);
         }
         try {
-            return TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)));
+            List<String> outputNames = new ArrayList<>();
+            List<Tensor> inputs = TensorBatch.decodeTensors(ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), outputNames);
+            return new InferenceRequest(
+                    codec.getModelName(),
+                    codec.getModelVersion(),
+                    codec.getRequestId(),
+                    inputs,
+                    outputNames,
+                    Collections.min(List.of(maxTimeout, Duration.ofNanos(codec.getTimeoutNanos()))));
         } finally {
             batch.release();
         }

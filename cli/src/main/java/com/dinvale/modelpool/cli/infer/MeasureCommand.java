@@ -88,7 +88,7 @@ public final class MeasureCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        List<Supplier<List<Tensor>>> inputs = listInputs();
+        List<Supplier<InferenceRequest>> inputs = listInputs();
         try (ModelPoolClient client =
                 gateways.createClientBuilder().setRetryOverloads(false).build()) {
             sendRequests(client, inputs, 1);
@@ -103,11 +103,12 @@ public final class MeasureCommand implements Callable<Integer> {
     }
 
     /** Files are read for each request, so that any number of them fits in memory. */
-    private List<Supplier<List<Tensor>>> listInputs() {
-        List<Supplier<List<Tensor>>> inputs = new ArrayList<>();
-        requestFiles.forEach(file ->
-                inputs.add(() -> InputFiles.readRequest(file, new JsonCodec(model, "", JsonCodec.WHOLE_BODY))));
-        dataFiles.forEach(file -> inputs.add(() -> InputFiles.readData(file, inputName)));
+    private List<Supplier<InferenceRequest>> listInputs() {
+        List<Supplier<InferenceRequest>> inputs = new ArrayList<>();
+        requestFiles.forEach(file -> inputs.add(
+                () -> InputFiles.readRequest(file, new JsonCodec(model, "", JsonCodec.WHOLE_BODY), TIMEOUT)));
+        dataFiles.forEach(file ->
+                inputs.add(() -> InferenceRequest.create(model, InputFiles.readData(file, inputName), TIMEOUT)));
         if (inputs.isEmpty()) {
             long inputBytes = ByteSizes.parseSize(inputSize);
             if (inputBytes > ModelSchema.MAX_REQUEST_BYTES) {
@@ -117,18 +118,17 @@ public final class MeasureCommand implements Callable<Integer> {
             byte[] element = new byte[(int) inputBytes];
             new Random().nextBytes(element);
             List<Tensor> tensors = List.of(Tensor.createBytes(inputName, element));
-            inputs.add(() -> tensors);
+            inputs.add(() -> InferenceRequest.create(model, tensors, TIMEOUT));
         }
         return inputs;
     }
 
     /** Sends {@code inputs} in turn until the duration has passed and the request count is a multiple of {@code step}. */
-    private void sendRequests(ModelPoolClient client, List<Supplier<List<Tensor>>> inputs, int step)
+    private void sendRequests(ModelPoolClient client, List<Supplier<InferenceRequest>> inputs, int step)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         for (int index = 0; index % step != 0 || System.nanoTime() - startNanos < duration.toNanos(); index++) {
-            InferenceRequest request = InferenceRequest.create(
-                    model, inputs.get(index % inputs.size()).get(), TIMEOUT);
+            InferenceRequest request = inputs.get(index % inputs.size()).get();
             long sendNanos = System.nanoTime();
             switch (client.infer(request)) {
                 case InferenceReply.Result result -> {
