@@ -8,6 +8,6 @@
 
 **Cost.** An acknowledgement includes a synced write on the gateways. A gateway whose disk hangs confirms nothing. A failed write does not block confirmations, because a full disk would then block revocations. The restore after such a rollback needs `--accept-lost-revocations`, since restarted gateways cannot prove that nothing newer existed.
 
-**Limit.** The rollback is noticed when the first gateway with the lost change connects. One that never had it serves the old policy until then.
+**Still open.** The rollback is noticed when the first gateway with the lost change connects. One that never had it serves the old policy until then (`RollbackTest`, expected to fail). Waiting for a majority of the gateways would prevent that, but would stop all serving after an ordinary restart while most gateways are down.
 
 **Tests.** `RollbackTest`, `PolicyStoreTest`, `GatewayCoordinatorTest`.

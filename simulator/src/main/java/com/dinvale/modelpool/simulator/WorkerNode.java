@@ -112,6 +112,11 @@ final class WorkerNode extends Node {
         }
 
         @Override
+        public void onLeaderLost() {
+            core.onLeaderLost();
+        }
+
+        @Override
         public void onWelcome() {
             core.onLeaderWelcome();
             sendTrackerRequest(TrackerRequest.newBuilder().addAllCachedDigests(cachedDigests));

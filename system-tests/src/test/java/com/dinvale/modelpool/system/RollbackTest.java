@@ -1,9 +1,14 @@
 package com.dinvale.modelpool.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,11 +24,7 @@ class RollbackTest {
             TestCluster cluster = fixture.cluster;
             fixture.writeValue(1);
             fixture.saveDisk("controller-0", directory.resolve("old"));
-            fixture.writeValue(2);
-            List.of("gateway-0", "worker-0").forEach(cluster.getProcesses()::killNode);
-            fixture.killNodes(fixture.getIds());
-            ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory("controller-0"));
-            fixture.startNodes(fixture.getIds());
+            loseChange(fixture, directory.resolve("old"));
             if (reusesRevision) {
                 TestCluster.waitUntil(
                         "another change under the lost revision",
@@ -46,5 +47,36 @@ class RollbackTest {
             fixture.assertValueEverywhere(2);
             fixture.writeValue(4);
         }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-rollback-after-gateway-restart.md", message = "revision of the ready gateway")
+    void gatewayThatMissedTheLostChangeDoesNotServeTheOldPolicy(@TempDir Path directory) throws IOException {
+        try (ControllerFixture fixture =
+                new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 2, 1))) {
+            TestCluster cluster = fixture.cluster;
+            fixture.writeValue(1);
+            fixture.saveDisk("controller-0", directory.resolve("old"));
+            cluster.getProcesses().killNode("gateway-1");
+            // More revisions than the new leader can reuse for changes of gateways.
+            LongStream.range(10, 20).forEach(fixture::writeValue);
+            long lostRevision = loseChange(fixture, directory.resolve("old"));
+
+            cluster.restartNode("gateway-1", false);
+
+            assertThat(cluster.readMetric("gateway-1", "modelpool_gateway_policy_revision"))
+                    .as("revision of the ready gateway")
+                    .isGreaterThanOrEqualTo((double) lostRevision);
+        }
+    }
+
+    /** Writes the value 2, rolls the controller back, and returns the lost revision. */
+    private static long loseChange(ControllerFixture fixture, Path oldDisk) throws IOException {
+        long revision = fixture.writeValue(2);
+        List.of("gateway-0", "worker-0").forEach(fixture.cluster.getProcesses()::killNode);
+        fixture.killNodes(fixture.getIds());
+        ControllerFixture.replaceDirectory(oldDisk, fixture.getDataDirectory("controller-0"));
+        fixture.startNodes(fixture.getIds());
+        return revision;
     }
 }

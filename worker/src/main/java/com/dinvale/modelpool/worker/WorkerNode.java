@@ -275,6 +275,7 @@ public final class WorkerNode implements RunningNode {
 
         @Override
         public void onLeaderLost() {
+            core.onLeaderLost();
             artifacts.onLeaderLost();
         }
 

@@ -48,6 +48,7 @@ public final class WorkerCore<P> {
     private final Map<String, ModelRouting> routingsByModel = new TreeMap<>();
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
+    private boolean hasLeader;
     private long assignmentTerm;
     private long assignmentSequence;
 
@@ -63,7 +64,7 @@ public final class WorkerCore<P> {
         this.leader = leader;
         prefetches = new Prefetches(host);
         slots = new SlotScheduler<>(scheduler, spec.getSlotCount());
-        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyPolicyExcerpt);
+        endpoint = new DispatchEndpoint<>(scheduler, slots, payloads, this::getPolicy, this::applyRelayedExcerpt);
         residency = new Residency<>(spec, scheduler, slots, host, new Residency.Listener() {
             @Override
             public void onFailure(ReplicaFailure failure) {
@@ -132,6 +133,13 @@ public final class WorkerCore<P> {
         }
     }
 
+    /** With a leader, a relay is not needed, and may come from a gateway of a copy of this cluster. */
+    private void applyRelayedExcerpt(PolicyExcerpt excerpt) {
+        if (!hasLeader) {
+            applyPolicyExcerpt(excerpt);
+        }
+    }
+
     public void applyAssignment(Assignment assignment) {
         if (assignment.getTerm() > assignmentTerm
                 || (assignment.getTerm() == assignmentTerm && assignment.getSequence() > assignmentSequence)) {
@@ -149,7 +157,12 @@ public final class WorkerCore<P> {
 
     /** Sends the whole state to a leader whose session has just begun. */
     public void onLeaderWelcome() {
+        hasLeader = true;
         sendReport(createReport());
+    }
+
+    public void onLeaderLost() {
+        hasLeader = false;
     }
 
     /** Asks the leader to move the replicas elsewhere, and rejects further loads. */

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
@@ -83,6 +84,22 @@ class PolicyExcerptTest {
 
         assertThat(worker.core.getPolicy().getRevision()).isEqualTo(5);
         assertThat(worker.getOutcome(runAttempt("first"))).isEqualTo("OK");
+    }
+
+    @Test
+    void relayedExcerptCountsOnlyWithoutALeader() {
+        assignModel("first", createPolicy("cluster", 5, "first"));
+        GatewayMessage relay = GatewayMessage.newBuilder()
+                .setPolicyExcerpt(createPolicy("cluster", 6).createExcerpt(List.of("first")))
+                .build();
+
+        worker.core.onLeaderWelcome();
+        worker.session.onMessage(relay, null);
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(5);
+
+        worker.core.onLeaderLost();
+        worker.session.onMessage(relay, null);
+        assertThat(worker.core.getPolicy().getRevision()).isEqualTo(6);
     }
 
     @Test
