@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.residency;
 
+import com.dinvale.modelpool.api.CoalescingTimer;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 final class Residency<P> {
     private static final long MIN_PEAK_STEP_BYTES = 4 << 20;
 
+    /** A pinned replica waits this long for the requests of the evicted replicas whose memory it needs. */
+    private static final long EVICTION_GRACE_NANOS = 250_000_000;
+
     /** Receives the consequences of a change. */
     interface Listener {
         void onFailure(ReplicaFailure failure);
@@ -61,6 +65,7 @@ final class Residency<P> {
     private final ReplicaHost<P> host;
     private final Listener listener;
     private final Map<ReplicaKey, Replica> replicas = new LinkedHashMap<>();
+    private final CoalescingTimer graceTimer;
     private long reservedBytes;
     private int processCount;
     private boolean terminating;
@@ -71,6 +76,10 @@ final class Residency<P> {
         this.slots = slots;
         this.host = host;
         this.listener = listener;
+        graceTimer = new CoalescingTimer(scheduler, () -> {
+            stopEvictedForPinned();
+            listener.onChanged();
+        });
     }
 
     long getReservedBytes() {
@@ -124,6 +133,7 @@ final class Residency<P> {
                 slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_APPROVED);
             } else {
                 slots.setPriority(replica.slotReplica, model.getPriority());
+                replica.critical = model.getPriority() == Priority.CRITICAL;
                 replica.instance.updateModel(model);
             }
         }
@@ -280,12 +290,46 @@ final class Residency<P> {
                 .thenComparingInt(replica -> -replica.replicaClass.getNumber()));
         for (Replica replica : waiting) {
             if (processCount >= spec.getMaxModels() || reservedBytes + replica.memoryBytes > spec.getMemoryBytes()) {
+                stopEvictedForPinned();
                 return;
             }
             replica.started = true;
             processCount++;
             reservedBytes += replica.memoryBytes;
             replica.instance.startProcess();
+        }
+    }
+
+    /**
+     * Stops the draining replicas that have kept a pinned one from starting for {@link #EVICTION_GRACE_NANOS}. The gateways
+     * send their requests elsewhere. A critical model, and a replica that its own model replaces, finish their requests.
+     */
+    private void stopEvictedForPinned() {
+        List<Replica> overdue = new ArrayList<>();
+        for (Replica replica : replicas.values()) {
+            if (!replica.started
+                    && replica.state != ReplicaState.DRAINING
+                    && replica.replicaClass == ReplicaClass.PINNED) {
+                if (scheduler.getNanos() - replica.createdNanos >= EVICTION_GRACE_NANOS) {
+                    overdue.add(replica);
+                } else {
+                    graceTimer.scheduleBy(replica.createdNanos + EVICTION_GRACE_NANOS);
+                }
+            }
+        }
+        List<Replica> remaining = new ArrayList<>(replicas.values());
+        remaining.removeIf(replica -> !overdue.contains(replica) && (!replica.started || replica.stopped));
+        for (Replica replica : List.copyOf(remaining)) {
+            boolean full = remaining.size() > spec.getMaxModels()
+                    || remaining.stream().mapToLong(other -> other.memoryBytes).sum() > spec.getMemoryBytes();
+            if (full
+                    && replica.state == ReplicaState.DRAINING
+                    && !replica.critical
+                    && overdue.stream().anyMatch(pinned -> !pinned.key.model().equals(replica.key.model()))) {
+                remaining.remove(replica);
+                slots.refuseAttempts(replica.slotReplica, Refused.Cause.NOT_READY);
+                replica.stop("a reserve needs the replica's memory");
+            }
         }
     }
 
@@ -302,6 +346,7 @@ final class Residency<P> {
         long loadNanos;
         long listedServiceNanos;
         long peakMemoryBytes;
+        boolean critical;
         boolean started;
         boolean processRunning;
         boolean stopped;
@@ -317,6 +362,7 @@ final class Residency<P> {
             runtime = model.getRuntime();
             memoryBytes = model.getMemoryBytes();
             this.replicaClass = replicaClass;
+            critical = model.getPriority() == Priority.CRITICAL;
             instance = host.createInstance(model, artifact, replicaClass, this);
             slotReplica = slots.addReplica(
                     key.model(),

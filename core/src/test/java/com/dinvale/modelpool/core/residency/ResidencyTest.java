@@ -163,4 +163,23 @@ class ResidencyTest {
         assertThat(worker.getOutcome(attemptId)).isEqualTo("OK");
         assertThat(worker.listReplicas()).containsExactly("first READY");
     }
+
+    @Test
+    void pinnedReplicaDoesNotWaitForTheLongRequestsOfItsVictim() {
+        fillWorker();
+        worker.processes.forEach(process -> process.serviceNanos = 4000 * MILLI);
+        long running = worker.sendDispatch("first");
+        long queued = worker.sendDispatch("first");
+        long unrelated = worker.sendDispatch("second");
+        worker.applyAssignment(
+                List.of(
+                        createEviction("first", Eviction.Cause.DISPLACED),
+                        createEviction("second", Eviction.Cause.SCALED_IN)),
+                createDesired("new", ReplicaClass.PINNED, 0, 0));
+        worker.clock.advanceBy(260 * MILLI + LOAD_NANOS);
+        assertThat(worker.listReplicas()).containsExactly("critical READY", "second DRAINING", "new READY");
+        worker.clock.advanceBy(5000 * MILLI);
+        assertThat(LongStream.of(running, queued, unrelated).mapToObj(worker::getOutcome))
+                .containsExactly("NOT_READY", "NOT_READY", "OK");
+    }
 }
