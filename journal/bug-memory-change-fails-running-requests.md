@@ -4,6 +4,6 @@ Found by a model-run black-box test of the core. 6 of 49 requests got `MODEL_FAI
 
 **Cause.** The successor took the draining replica's key on the worker, which stopped its process at once.
 
-**Fix.** Replicas are [keyed by version](bug-memory-rollout-blocked.md), so the old one drains.
+**Fix.** Replicas are [keyed by version](bug-memory-rollout-blocked.md), so the old one drains. A replica that is loaded again refuses its attempts, which the gateway repeats; the test passes with that alone.
 
 **Test.** `RolloutOutcomeTest.changeOfMemoryFailsNoRunningRequest`.

@@ -37,6 +37,7 @@ import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.HttpServer;
 import com.dinvale.modelpool.transport.http.NodeEndpoints;
 import com.dinvale.modelpool.transport.link.LinkProtocol;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -173,7 +174,12 @@ public final class ControllerNode implements RunningNode {
                 next,
                 artifacts,
                 placement::checkReserves,
-                () -> epochs.pollStatuses().values(),
+                () -> {
+                    Map<String, Integer> versions = new HashMap<>(placement.getGatewaySchemaVersions());
+                    epochs.pollStatuses()
+                            .forEach((id, status) -> versions.merge(id, status.getPoolSchemaVersion(), Math::min));
+                    return versions;
+                },
                 loop,
                 adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
@@ -183,6 +184,17 @@ class NodeSessionsTest {
         Node second = new Node("node", 1, "", 0);
         waitUntil(() -> second.revision > 0 && first.closed);
         assertThat(second.closed).isFalse();
+    }
+
+    @Test
+    void newSettingWaitsForEveryGateway() throws Exception {
+        Node gateway = new Node("old-gateway", 1, "", 0);
+        waitUntil(() -> gateway.revision > 0);
+        String pool = "{'models':[{'name':'a','approved_digests':[],'quota':{'rate':1},'max_request_size':9}]}"
+                .replace('\'', '"');
+
+        assertThatThrownBy(() -> sendRequest("PUT", "/v1/pool?prune&dry_run", pool))
+                .hasMessageContaining("old-gateway runs an older release");
     }
 
     /** Gives the first model {@code rate}, and returns the revision. */

@@ -10,7 +10,6 @@ import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.pool.PoolDiff;
 import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
-import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.controller.raft.Futures;
@@ -22,7 +21,6 @@ import com.dinvale.modelpool.transport.NodeLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -42,7 +40,7 @@ public final class PoolRoutes {
     /** Throws {@link ReserveCheck.CapacityException} if the reserves of the models do not fit. */
     private final BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck;
 
-    private final Supplier<Collection<MemberStatus>> memberPoller;
+    private final Supplier<Map<String, Integer>> memberPoller;
     private final NodeLoop loop;
     private final Executor executor;
     private final UnconfirmedChanges unconfirmed;
@@ -59,7 +57,7 @@ public final class PoolRoutes {
             StateWriter writer,
             ArtifactLookup store,
             BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck,
-            Supplier<Collection<MemberStatus>> memberPoller,
+            Supplier<Map<String, Integer>> memberPoller,
             NodeLoop loop,
             Executor executor) {
         this.writer = writer;

@@ -2,23 +2,20 @@ package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
-import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Refuses a setting that a controller of an older release would drop at its first change as leader. */
+/** Refuses a setting that a controller of an older release would drop at its first change as leader, or a gateway ignore. */
 final class SchemaCheck {
     private SchemaCheck() {}
 
-    /** Calls {@code poller}, which blocks, only if {@code models} adds a setting that not every release knows. */
-    static void checkMembers(
-            PolicySnapshot current, List<ModelPolicy> models, Supplier<Collection<MemberStatus>> poller) {
+    /** Calls {@code poller}, which blocks and returns each node's schema version, only if {@code models} adds a setting that not every release knows. */
+    static void checkMembers(PolicySnapshot current, List<ModelPolicy> models, Supplier<Map<String, Integer>> poller) {
         Map<String, Integer> versionsByPath = new TreeMap<>();
         for (ModelPolicy model : models) {
             ModelPolicy before =
@@ -29,11 +26,14 @@ final class SchemaCheck {
                 }
             }
         }
-        for (MemberStatus member : versionsByPath.isEmpty() ? List.<MemberStatus>of() : poller.get()) {
+        if (versionsByPath.isEmpty()) {
+            return;
+        }
+        for (Map.Entry<String, Integer> node : poller.get().entrySet()) {
             versionsByPath.forEach((path, version) -> {
-                if (member.getPoolSchemaVersion() < version) {
-                    throw new ChangeRefusedException(path + " could be lost, because " + member.getId()
-                            + " runs an older release; upgrade every controller first");
+                if (node.getValue() < version) {
+                    throw new ChangeRefusedException(path + " could be lost or ignored, because " + node.getKey()
+                            + " runs an older release; upgrade every controller and gateway first");
                 }
             });
         }

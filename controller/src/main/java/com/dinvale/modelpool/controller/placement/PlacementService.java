@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ public final class PlacementService implements LeaderService {
     private final Scheduler.Timer summaryTimer;
     private final Map<PlacementEvent.Kind, Long> publishedEventCounts = new HashMap<>();
     private final Map<String, NodeSession> sessionsById = new HashMap<>();
+    private final Map<String, Integer> schemaVersionsByGateway = new ConcurrentHashMap<>();
 
     public PlacementService(LeaderContext context, StateWriter writer, PlacementMetrics metrics) {
         this.context = context;
@@ -75,6 +77,11 @@ public final class PlacementService implements LeaderService {
         return planner.createInspector().listHolders(digest);
     }
 
+    /** Returns the pool schema version of each connected gateway. Any thread may call this. */
+    public Map<String, Integer> getGatewaySchemaVersions() {
+        return Map.copyOf(schemaVersionsByGateway);
+    }
+
     @Override
     public void registerRoutes(AdminRoutes routes) {
         new PlacementRoutes(context, writer, core).registerRoutes(routes);
@@ -83,6 +90,11 @@ public final class PlacementService implements LeaderService {
     @Override
     public void onSessionOpened(NodeSession session) {
         sessionsById.put(session.getHello().getNodeId(), session);
+        if (session.getHello().hasGateway()) {
+            schemaVersionsByGateway.put(
+                    session.getHello().getNodeId(),
+                    session.getHello().getGateway().getPoolSchemaVersion());
+        }
         core.onSessionOpened(session.getHello());
     }
 
@@ -94,6 +106,7 @@ public final class PlacementService implements LeaderService {
     @Override
     public void onSessionClosed(NodeSession session) {
         if (sessionsById.remove(session.getHello().getNodeId(), session)) {
+            schemaVersionsByGateway.remove(session.getHello().getNodeId());
             core.onSessionClosed(session.getHello().getNodeId());
         }
     }

@@ -48,7 +48,7 @@ class ApprovalRaceTest implements StateWriter {
     @BeforeEach
     void approveOldDigest() {
         Executor executor = Thread::startVirtualThread;
-        new PoolRoutes(this, new ArtifactLookup(this::findArtifacts, executor), (_, _) -> {}, List::of, loop, executor)
+        new PoolRoutes(this, new ArtifactLookup(this::findArtifacts, executor), (_, _) -> {}, Map::of, loop, executor)
                 .registerRoutes(routes);
         approveDigests(OLD).join();
     }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
-import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SchemaCheckTest {
@@ -35,9 +35,6 @@ class SchemaCheckTest {
         SchemaCheck.checkMembers(
                 new PolicySnapshot(Policy.newBuilder().addModels(before).build()),
                 List.of(after),
-                () -> List.of(MemberStatus.newBuilder()
-                        .setId("controller-2")
-                        .setPoolSchemaVersion(memberVersion)
-                        .build()));
+                () -> Map.of("controller-2", memberVersion));
     }
 }

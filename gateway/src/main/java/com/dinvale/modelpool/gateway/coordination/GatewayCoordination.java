@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.coordination;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
@@ -81,6 +82,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
                 .setNodeId(settings.id())
                 .setIncarnation(new SecureRandom().nextLong(1, Long.MAX_VALUE))
                 .setGateway(GatewaySpec.newBuilder()
+                        .setPoolSchemaVersion(ModelSchema.VERSION)
                         .setLinkAddress(linkAddress)
                         .setGrpcAddress(settings.getAdvertisedAddress(grpcPort).toString())
                         .setHttpAddress(settings.getAdvertisedAddress(settings.httpPort())
