@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,6 +42,7 @@ public abstract class RequestCodec {
             "shared_memory_offset");
 
     private static final byte[] ALL_OUTPUTS = {};
+    private static final int MAX_CONTIGUOUS_REPLY_BYTES = 2 << 20;
 
     /** Longer names of requested outputs wait in direct memory. */
     private static final int MAX_HEAP_NAME_BYTES = 256;
@@ -141,9 +143,8 @@ public abstract class RequestCodec {
         ByteBuf reply = Unpooled.EMPTY_BUFFER;
         try {
             List<Tensor> outputs = decodeOutputs(contiguous);
-            reply = allocator.directBuffer(
-                    Math.min(prefixBytes + batchBytes + ENVELOPE_BYTES, Limits.MAX_REPLY_BYTES),
-                    Limits.MAX_REPLY_BYTES);
+            reply = createReplyBuffer(
+                    allocator, Math.min(prefixBytes + batchBytes + ENVELOPE_BYTES, Limits.MAX_REPLY_BYTES));
             encodeResult(digest, outputs, reply.writerIndex(prefixBytes));
             return reply.retain();
         } catch (IndexOutOfBoundsException e) {
@@ -155,6 +156,19 @@ public abstract class RequestCodec {
             contiguous.release();
             reply.release();
         }
+    }
+
+    /** A large reply grows by adding chunks, because each copy would double the memory that no budget counts yet. */
+    private static ByteBuf createReplyBuffer(ByteBufAllocator allocator, int initialBytes) {
+        if (initialBytes <= MAX_CONTIGUOUS_REPLY_BYTES) {
+            return allocator.directBuffer(initialBytes, Limits.MAX_REPLY_BYTES);
+        }
+        return new CompositeByteBuf(allocator, /* direct= */ true, Integer.MAX_VALUE) {
+            @Override
+            public CompositeByteBuf capacity(int byteCount) {
+                return super.capacity(Objects.checkIndex(byteCount, Limits.MAX_REPLY_BYTES + 1));
+            }
+        }.capacity(initialBytes);
     }
 
     private static List<Tensor> decodeOutputs(ByteBuf batch) {

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.api.tensor.TensorBatch;
 import com.sun.management.ThreadMXBean;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,5 +127,45 @@ class CodecMemoryTest {
                         .asString()
                         .equals(text))
                 .isTrue();
+    }
+
+    @Test
+    void growingReplyIsNotCopied() {
+        AtomicLong allocatedBytes = new AtomicLong();
+        ByteBufAllocator allocator = new AbstractByteBufAllocator(true) {
+            @Override
+            protected ByteBuf newHeapBuffer(int initialBytes, int maxBytes) {
+                return new UnpooledHeapByteBuf(this, initialBytes, maxBytes) {
+                    @Override
+                    protected byte[] allocateArray(int byteCount) {
+                        allocatedBytes.addAndGet(byteCount);
+                        return new byte[byteCount];
+                    }
+                };
+            }
+
+            @Override
+            protected ByteBuf newDirectBuffer(int initialBytes, int maxBytes) {
+                return newHeapBuffer(initialBytes, maxBytes);
+            }
+
+            @Override
+            public boolean isDirectBufferPooled() {
+                return false;
+            }
+        };
+        JsonCodec codec = readHead(createBody("{}"));
+        ByteBuf reply = codec.encodeReply("digest", createBooleanOutputs(4 << 20), 0, allocator);
+        assertThat(allocatedBytes).hasValueLessThan(reply.readableBytes() + (8L << 20));
+        assertThatThrownBy(() -> codec.encodeReply("digest", createBooleanOutputs(14 << 20), 0, allocator))
+                .isInstanceOf(TooLargeException.class);
+    }
+
+    private static ByteBuf createBooleanOutputs(int elementCount) {
+        List<Tensor> outputs = List.of(
+                new Tensor("output", DataType.BOOL, new long[] {elementCount}, ByteBuffer.allocate(elementCount)));
+        byte[] encoded = new byte[TensorBatch.getEncodedSize(outputs)];
+        TensorBatch.encodeTensors(outputs, ByteBuffer.wrap(encoded));
+        return Unpooled.wrappedBuffer(encoded);
     }
 }
