@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** The formats of header values that gateways, the Java client and the proxy share. */
 public final class HeaderValues {
     private static final int MAX_TIMEOUT_DIGITS = 8;
+    /** Half of the 8 KiB that gRPC clients accept for all headers. */
+    private static final int MAX_ENCODED_LENGTH = 4096;
 
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int MAX_AUTHORIZATION_LENGTH = 256;
@@ -48,10 +50,13 @@ public final class HeaderValues {
         return unit.toNanos(value);
     }
 
-    /** Percent-encodes what a header value cannot hold. */
+    /** Percent-encodes what a header value cannot hold. A long text is truncated between two characters. */
     public static String encodeText(String text) {
         StringBuilder encoded = new StringBuilder(text.length());
         for (byte next : text.strip().getBytes(UTF_8)) {
+            if (encoded.length() >= MAX_ENCODED_LENGTH && (next & 0xc0) != 0x80) {
+                break;
+            }
             if (next >= ' ' && next <= '~' && next != '%') {
                 encoded.append((char) next);
             } else {

@@ -127,7 +127,11 @@ public final class ModelPoolClient implements AutoCloseable {
         }
         ByteBuf encoded = WireFormat.encodeRequest(request);
         // A caller that does not wait may reuse the buffers of its tensors at once.
-        ByteBuf message = callerWaits && tensorBytes > BufferBudget.MAX_SMALL_BYTES
+        // Direct memory may be confined to the caller's thread.
+        ByteBuf message = callerWaits
+                        && tensorBytes > BufferBudget.MAX_SMALL_BYTES
+                        && request.inputs().stream()
+                                .noneMatch(input -> input.getData().isDirect())
                 ? encoded
                 : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
         long callBytes = (long) message.readableBytes() + BufferBudget.CALL_OVERHEAD_BYTES;

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.client.InferenceReply.Overload;
 import com.dinvale.modelpool.client.InferenceReply.Result;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -331,6 +332,32 @@ class ModelPoolClientTest {
             assertThat(((Overload) distrusting.infer(REQUEST)).failure().message())
                     .containsIgnoringCase("cert");
             assertThat(gateway.arrivalNanos).hasSize(1);
+        }
+    }
+
+    @Test
+    void sendsATensorThatIsConfinedToTheCallersThread() throws InterruptedException {
+        try (ModelPoolClient client =
+                        ModelPoolClient.builder(List.of(first.address)).build();
+                Arena arena = Arena.ofConfined()) {
+            Tensor input = new Tensor(
+                    "input",
+                    DataType.UINT8,
+                    new long[] {100_000},
+                    arena.allocate(100_000).asByteBuffer());
+            assertThat(client.infer(InferenceRequest.create("model", List.of(input), TIMEOUT)))
+                    .isInstanceOf(Result.class);
+        }
+    }
+
+    @Test
+    void failureWithALongMessageKeepsItsReason() {
+        first.failure = Failure.createInvalid(Reason.BAD_REQUEST, "€".repeat(1000));
+        try (ModelPoolClient client =
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            assertThatThrownBy(() -> client.infer(REQUEST))
+                    .isInstanceOf(InvalidRequestException.class)
+                    .hasMessageEndingWith("€");
         }
     }
 }
