@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -23,6 +24,7 @@ final class CallMemory {
     private final RequestCodec codec;
     private final int overheadBytes;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private ByteBufAllocator allocator;
     private ModelAccount account;
     private boolean critical;
     private long reservedBytes;
@@ -37,6 +39,7 @@ final class CallMemory {
         this.connection = connection;
         state = connection.state;
         account = state.getAccount(null);
+        allocator = connection.channel.alloc();
     }
 
     /** Charges later reservations to {@code model}, which is null for a name that the policy does not have. */
@@ -85,7 +88,7 @@ final class CallMemory {
      */
     boolean submitStep(UnaryOperator<ByteBuf> step, Consumer<@Nullable Throwable> completion) {
         stepSubmitted = state.codecThreads.trySubmit(account.codecTasks, critical, () -> {
-            Throwable error = released ? null : runStep(step);
+            Throwable error = released ? null : runSubmittedStep(step);
             connection.execute(() -> {
                 stepSubmitted = false;
                 if (released) {
@@ -96,6 +99,20 @@ final class CallMemory {
             });
         });
         return stepSubmitted;
+    }
+
+    private @Nullable Throwable runSubmittedStep(UnaryOperator<ByteBuf> step) {
+        try (StepAllocator stepAllocator = state.codecThreads.createAllocator(allocator, critical)) {
+            allocator = stepAllocator;
+            return runStep(step);
+        } finally {
+            allocator = connection.channel.alloc();
+        }
+    }
+
+    /** Returns the allocator for the step that is running. */
+    ByteBufAllocator getAllocator() {
+        return allocator;
     }
 
     /** Returns how much of the reply the connection has taken. */

@@ -1,10 +1,12 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +26,8 @@ final class CodecThreads implements AutoCloseable {
     private final int threadCount;
     private final ExecutorService criticalThreads;
     private final ExecutorService bulkThreads;
+    private final Semaphore criticalPermits = new Semaphore(1, /* fair= */ true);
+    private final Semaphore bulkPermits = new Semaphore(1, /* fair= */ true);
 
     /** {@code threadCount} applies to critical models and to the others. */
     CodecThreads(int threadCount) {
@@ -41,6 +45,10 @@ final class CodecThreads implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 new DefaultThreadFactory(name, true, priority),
                 new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    StepAllocator createAllocator(ByteBufAllocator delegate, boolean critical) {
+        return new StepAllocator(delegate, critical ? criticalPermits : bulkPermits);
     }
 
     /** Returns false if too many tasks of {@code queue} wait. */

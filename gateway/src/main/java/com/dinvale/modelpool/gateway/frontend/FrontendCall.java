@@ -21,7 +21,6 @@ import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import com.dinvale.modelpool.gateway.frontend.codec.TooLargeException;
 import com.dinvale.modelpool.gateway.telemetry.CallRecord;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -88,7 +87,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         this.codec = codec;
         this.headers = headers;
         arrivalNanos = connection.getNanos();
-        body = new RequestBody(getAllocator(), arrivalNanos);
+        body = new RequestBody(connection.channel.alloc(), arrivalNanos);
         memory = new CallMemory(connection, codec, headers);
         state.openCallCount.incrementAndGet();
     }
@@ -414,13 +413,13 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     @Override
     public final ByteBuf apply(ByteBuf data) {
         return switch (step) {
-            case INFLATE -> body.inflate(data, maxRequestBytes);
+            case INFLATE -> body.inflate(data, maxRequestBytes, memory.getAllocator());
             case READ_HEAD -> {
                 codec.readHead(data);
                 yield data.retain();
             }
-            case DECODE_INPUTS -> codec.decodeInputs(data, getAllocator());
-            case ENCODE_REPLY -> codec.encodeReply(resultDigest, data, getReplyPrefixBytes(), getAllocator());
+            case DECODE_INPUTS -> codec.decodeInputs(data, memory.getAllocator());
+            case ENCODE_REPLY -> codec.encodeReply(resultDigest, data, getReplyPrefixBytes(), memory.getAllocator());
         };
     }
 
@@ -580,9 +579,5 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         cancelStepTimer();
         body.takeBuffer().release();
         memory.release();
-    }
-
-    private ByteBufAllocator getAllocator() {
-        return connection.channel.alloc();
     }
 }

@@ -72,7 +72,7 @@ final class RequestBody {
         receivedBytes += data.readableBytes();
         int oldCapacity = buffer.capacity();
         if (oldCapacity == 0) {
-            buffer = maxBytes <= Limits.INLINE_BYTES ? allocator.directBuffer(maxBytes) : createLargeBuffer();
+            buffer = maxBytes <= Limits.INLINE_BYTES ? allocator.directBuffer(maxBytes) : createLargeBuffer(allocator);
         }
         while (buffer.writableBytes() < data.readableBytes()) {
             buffer.capacity(Math.min(maxBytes, buffer.capacity() + CHUNK_BYTES));
@@ -120,21 +120,22 @@ final class RequestBody {
 
     /** Returns the decompressed {@code body} if that is small, and otherwise {@code body} itself. */
     ByteBuf tryInflateSmall(ByteBuf body) {
-        ByteBuf inflated = tryInflate(body, Limits.INLINE_BYTES);
+        ByteBuf inflated = tryInflate(body, Limits.INLINE_BYTES, allocator);
         return inflated != null ? inflated : body.retain();
     }
 
     /** Returns the decompressed {@code body}. Runs on any thread. */
-    ByteBuf inflate(ByteBuf body, int maxInflatedBytes) {
-        ByteBuf inflated = tryInflate(body, maxInflatedBytes);
+    ByteBuf inflate(ByteBuf body, int maxInflatedBytes, ByteBufAllocator allocator) {
+        ByteBuf inflated = tryInflate(body, maxInflatedBytes, allocator);
         if (inflated == null) {
             throw new TooLargeException("the decompressed body exceeds the limit of " + maxInflatedBytes + " bytes");
         }
         return inflated;
     }
 
-    private @Nullable ByteBuf tryInflate(ByteBuf body, int maxInflatedBytes) {
-        ByteBuf inflated = maxInflatedBytes <= Limits.INLINE_BYTES ? allocator.directBuffer() : createLargeBuffer();
+    private @Nullable ByteBuf tryInflate(ByteBuf body, int maxInflatedBytes, ByteBufAllocator allocator) {
+        ByteBuf inflated =
+                maxInflatedBytes <= Limits.INLINE_BYTES ? allocator.directBuffer() : createLargeBuffer(allocator);
         try {
             if (compression.inflate(body, inflated, maxInflatedBytes)) {
                 compression = Compression.IDENTITY;
@@ -147,7 +148,7 @@ final class RequestBody {
     }
 
     /** Returns a buffer that grows by adding chunks, so that it never copies or zeroes much at once. */
-    private ByteBuf createLargeBuffer() {
+    private static ByteBuf createLargeBuffer(ByteBufAllocator allocator) {
         return allocator.compositeDirectBuffer(Integer.MAX_VALUE);
     }
 }
