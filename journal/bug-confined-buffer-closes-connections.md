@@ -10,4 +10,4 @@
 
 **Cost.** `infer` copies direct buffers.
 
-**Test.** `ModelPoolClientTest.sendsATensorThatIsConfinedToTheCallersThread`.
+**Test.** `ModelPoolClientTest.copiesADirectTensorOnTheCallersThread`.

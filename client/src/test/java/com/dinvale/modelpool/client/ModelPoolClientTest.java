@@ -14,7 +14,6 @@ import com.dinvale.modelpool.client.InferenceReply.Overload;
 import com.dinvale.modelpool.client.InferenceReply.Result;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -335,18 +335,22 @@ class ModelPoolClientTest {
         }
     }
 
+    /** Direct memory may be confined to the caller's thread. Netty bypasses that check under the tests' JVM options. */
     @Test
-    void sendsATensorThatIsConfinedToTheCallersThread() throws InterruptedException {
+    void copiesADirectTensorOnTheCallersThread() throws Exception {
+        ByteBuffer contents = ByteBuffer.allocateDirect(1 << 20);
+        Tensor input = new Tensor("input", DataType.UINT8, new long[] {contents.capacity()}, contents);
         try (ModelPoolClient client =
-                        ModelPoolClient.builder(List.of(first.address)).build();
-                Arena arena = Arena.ofConfined()) {
-            Tensor input = new Tensor(
-                    "input",
-                    DataType.UINT8,
-                    new long[] {100_000},
-                    arena.allocate(100_000).asByteBuffer());
-            assertThat(client.infer(InferenceRequest.create("model", List.of(input), TIMEOUT)))
-                    .isInstanceOf(Result.class);
+                ModelPoolClient.builder(List.of(first.address)).build()) {
+            first.pause();
+            FutureTask<InferenceReply> reply =
+                    new FutureTask<>(() -> client.infer(InferenceRequest.create("model", List.of(input), TIMEOUT)));
+            Thread caller = Thread.ofPlatform().start(reply);
+            waitUntil(() -> caller.getState() == Thread.State.WAITING);
+            contents.put(contents.capacity() - 1, (byte) 1);
+            first.resume();
+            assertThat(((Result) reply.get()).outputs().getFirst().getData().get(contents.capacity() - 1))
+                    .isZero();
         }
     }
 
