@@ -8,4 +8,4 @@ Found by a review, and shown by a model-run black-box test: no failure after 60 
 
 **Cost.** A healthy load that is starved for that long, by default 20 minutes, fails.
 
-**Test.** `ProgramLifecycleTest.deadlockedLoadEndsBesideAStarvedThread`.
+**Test.** `ProgressClockTest.starvedThreadExtendsABoundedTimeoutOnlyByItsFactor`. A test with a real starved process also passed without the fix, and was removed.

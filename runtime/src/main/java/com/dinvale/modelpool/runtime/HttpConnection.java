@@ -46,6 +46,18 @@ final class HttpConnection implements Closeable {
         return reusable;
     }
 
+    /** Returns whether the server has neither sent anything since the last response nor closed the connection. */
+    boolean isIdle() {
+        try {
+            socket.configureBlocking(false);
+            boolean idle = fillInput() && !input.hasRemaining();
+            socket.configureBlocking(true);
+            return idle;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Returns whether any byte of a response to the last request has arrived. */
     boolean isAnswered() {
         return answered;

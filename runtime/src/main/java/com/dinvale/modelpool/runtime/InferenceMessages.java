@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dinvale.modelpool.api.InvalidInputException;
@@ -15,6 +16,7 @@ import com.google.gson.stream.JsonWriter;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.StringReader;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +27,8 @@ import java.util.stream.LongStream;
 final class InferenceMessages {
     /** Gson writes each token separately, and every write to a charset encoder allocates. */
     private static final int WRITE_BUFFER_CHARS = 512;
+
+    private static final int MAX_ID_OFFSET = 1024;
 
     private InferenceMessages() {}
 
@@ -67,13 +71,13 @@ final class InferenceMessages {
     }
 
     /** Returns the JSON of a request and, if {@code binary}, the contents of the tensors after it. */
-    static List<ByteBuffer> encodeRequest(List<Tensor> inputs, List<String> outputNames, boolean binary, Arena arena)
-            throws IOException {
+    static List<ByteBuffer> encodeRequest(
+            String id, List<Tensor> inputs, List<String> outputNames, boolean binary, Arena arena) throws IOException {
         NativeBuffer json = new NativeBuffer(arena);
         List<ByteBuffer> parts = new ArrayList<>();
         try (JsonWriter writer =
                 new JsonWriter(new BufferedWriter(new OutputStreamWriter(json, UTF_8), WRITE_BUFFER_CHARS))) {
-            writer.beginObject().name("inputs").beginArray();
+            writer.beginObject().name("id").value(id).name("inputs").beginArray();
             for (Tensor input : inputs) {
                 writer.beginObject().name("name").value(input.getName());
                 writer.name("datatype")
@@ -142,6 +146,23 @@ final class InferenceMessages {
             tensors.add(new Tensor(output.name, DataType.parseName(output.datatype), output.shape, output.data));
         }
         return tensors;
+    }
+
+    /** Returns whether {@code response} has {@code id} near its start; its outputs may be too large to read twice. */
+    static boolean hasId(ByteBuffer response, String id) {
+        // The decoder of a BoundedJsonReader reads ahead, and would refuse the binary data after the JSON.
+        JsonReader reader = new JsonReader(new StringReader(ISO_8859_1
+                .decode(response.slice(0, Math.min(response.limit(), MAX_ID_OFFSET)))
+                .toString()));
+        try {
+            reader.beginObject();
+            while (!reader.nextName().equals("id")) {
+                reader.skipValue();
+            }
+            return reader.nextString().equals(id);
+        } catch (IOException | IllegalStateException e) {
+            return false;
+        }
     }
 
     /** The data of a tensor may precede its datatype, and then needs a second pass. */

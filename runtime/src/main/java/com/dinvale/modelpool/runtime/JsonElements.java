@@ -98,9 +98,9 @@ final class JsonElements {
     private static void readElement(JsonReader reader, DataType dataType, NativeBuffer target) throws IOException {
         switch (dataType) {
             case BOOL -> target.write(reader.nextBoolean() ? 1 : 0);
-            case FP16 -> target.reserveBytes(Short.BYTES).putShort(Float.floatToFloat16((float) reader.nextDouble()));
+            case FP16 -> target.reserveBytes(Short.BYTES).putShort(Float.floatToFloat16(readFloat(reader, dataType)));
             case BF16 -> throw new IOException("BF16 needs the extension binary_tensor_data");
-            case FP32 -> target.reserveBytes(Float.BYTES).putFloat((float) reader.nextDouble());
+            case FP32 -> target.reserveBytes(Float.BYTES).putFloat(readFloat(reader, dataType));
             case FP64 -> target.reserveBytes(Double.BYTES).putDouble(reader.nextDouble());
             case BYTES -> {
                 synchronized (TEXT_LOCK) {
@@ -113,6 +113,16 @@ final class JsonElements {
             }
             default -> writeInteger(new BigInteger(reader.nextString()), dataType, target);
         }
+    }
+
+    private static float readFloat(JsonReader reader, DataType dataType) throws IOException {
+        double value = reader.nextDouble();
+        float narrowed =
+                dataType == DataType.FP16 ? Float.float16ToFloat(Float.floatToFloat16((float) value)) : (float) value;
+        if (Float.isInfinite(narrowed) && Double.isFinite(value)) {
+            throw new IOException("an element is outside the range of " + dataType);
+        }
+        return narrowed;
     }
 
     private static void writeInteger(BigInteger value, DataType dataType, NativeBuffer target) throws IOException {

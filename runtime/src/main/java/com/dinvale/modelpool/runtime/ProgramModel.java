@@ -18,7 +18,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** A model that its own {@link Program} serves, with the Open Inference Protocol over HTTP on a Unix socket. */
 final class ProgramModel implements Model {
@@ -33,6 +35,7 @@ final class ProgramModel implements Model {
     private final Signature signature;
     private final boolean binary;
     private final Deque<HttpConnection> idleConnections = new ConcurrentLinkedDeque<>();
+    private final AtomicLong requestCount = new AtomicLong();
 
     /** Returns once the program is ready. The worker bounds that time. */
     ProgramModel(Path manifestFile, LoadRequest request) throws IOException {
@@ -105,7 +108,8 @@ final class ProgramModel implements Model {
     @Override
     public void runInference(List<Tensor> inputs, List<String> outputNames, RequestControl control, OutputSink sink) {
         try (Arena arena = Arena.ofConfined()) {
-            List<ByteBuffer> body = InferenceMessages.encodeRequest(inputs, outputNames, binary, arena);
+            String id = Long.toString(requestCount.incrementAndGet());
+            List<ByteBuffer> body = InferenceMessages.encodeRequest(id, inputs, outputNames, binary, arena);
             HttpConnection.Response response;
             long inputBytes = inputs.stream()
                     .mapToLong(input -> input.getData().remaining())
@@ -113,7 +117,7 @@ final class ProgramModel implements Model {
             program.addInputs(inputBytes);
             control.setSuspensionHandler(suspended -> program.setRequestRunning(control.getThreadId(), !suspended));
             try {
-                response = sendInference(body, control, arena);
+                response = sendInference(id, body, control, arena);
             } finally {
                 control.setSuspensionHandler(null);
                 program.removeRequest(control.getThreadId(), inputBytes);
@@ -127,13 +131,19 @@ final class ProgramModel implements Model {
         }
     }
 
-    /** A server may close an idle connection at any time, so an unanswered request on one is sent again. */
-    private HttpConnection.Response sendInference(List<ByteBuffer> body, RequestControl control, Arena arena)
+    /**
+     * A server may close an idle connection at any time, or send a second response to its previous request. The request
+     * is then sent again on a new one.
+     */
+    private HttpConnection.Response sendInference(String id, List<ByteBuffer> body, RequestControl control, Arena arena)
             throws IOException {
-        HttpConnection idle = idleConnections.poll();
+        HttpConnection idle = takeIdleConnection();
         if (idle != null) {
             try {
-                return sendInference(idle, body, control, arena);
+                HttpConnection.Response response = sendInference(idle, id, body, control, arena);
+                if (response.status() != 200 || InferenceMessages.hasId(response.body(), id)) {
+                    return response;
+                }
             } catch (IOException e) {
                 if (idle.isAnswered()) {
                     throw e;
@@ -141,11 +151,21 @@ final class ProgramModel implements Model {
             }
         }
         control.throwIfCancelled();
-        return sendInference(new HttpConnection(socket), body, control, arena);
+        return sendInference(new HttpConnection(socket), id, body, control, arena);
+    }
+
+    private @Nullable HttpConnection takeIdleConnection() throws IOException {
+        HttpConnection connection = idleConnections.poll();
+        if (connection == null || connection.isIdle()) {
+            return connection;
+        }
+        connection.close();
+        return null;
     }
 
     private HttpConnection.Response sendInference(
-            HttpConnection connection, List<ByteBuffer> body, RequestControl control, Arena arena) throws IOException {
+            HttpConnection connection, String id, List<ByteBuffer> body, RequestControl control, Arena arena)
+            throws IOException {
         String headerLines = binary
                 ? "Content-Type: application/octet-stream\r\nInference-Header-Content-Length: "
                         + body.getFirst().remaining() + "\r\n"
@@ -158,7 +178,9 @@ final class ProgramModel implements Model {
                     connection.sendRequest("POST " + modelPath + "/infer", headerLines, body, arena);
             control.setCancelHandler(null);
             control.throwIfCancelled();
-            reusable = connection.isReusable();
+            // Without ids, a surplus response could not be distinguished from the next request's.
+            reusable =
+                    connection.isReusable() && response.status() == 200 && InferenceMessages.hasId(response.body(), id);
             return response;
         } finally {
             control.setCancelHandler(null);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.proto.Completed;
-import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
 import com.dinvale.modelpool.runtime.ModelProtocol;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProgramLifecycleTest extends ProgramFixture {
@@ -108,17 +108,24 @@ class ProgramLifecycleTest extends ProgramFixture {
     }
 
     @Test
-    void deadlockedLoadEndsBesideAStarvedThread() throws IOException {
-        worker.close();
-        worker = new WorkerFixture(directory, 1, Duration.ofSeconds(2));
-        try (CpuStarvation _ = new CpuStarvation()) {
-            worker.startLoad(createModel(
-                    "modelpool.json",
-                    "{\"protocol_version\": 1, \"command\": [\"sh\", \"-c\", \"%s & sleep 1000\"]}"
-                            .formatted(CpuStarvation.SPIN_COMMAND)));
+    void surplusResponseIsNotTheNextRequestsResult() throws IOException {
+        loadProgram("");
 
-            assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.HUNG);
-        }
+        sendRawResponse(formatResponse("first.") + formatResponse("second"));
+
+        assertThat(runCommand("printf own")).isEqualTo("own");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FP16, 70000.00", "FP32, 1.000e39"})
+    void outputBeyondTheRangeOfItsDatatypeIsNoResult(String datatype, String number) throws IOException {
+        loadProgram("");
+        String response = formatResponse("123456")
+                .replace("\"123456\"", number)
+                .replace("\"datatype\":\"BYTES\"", "\"datatype\": \"" + datatype + "\"");
+
+        assertThat(sendRawResponse(response)).isEqualTo(Completed.Status.MODEL_FAILED);
+        assertThat(sendRawResponse(response.replace(number, "7000.000"))).isEqualTo(Completed.Status.OK);
     }
 
     /** The worker's socket stays open, so the process is as unaware of its death as while it unpacks an archive. */

@@ -70,7 +70,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private long connectedNanos;
     private long handOverNanos;
     private long stoppedNanos;
-    private long loadingNanos;
+
     private long artifactProgress;
     private long stalledNanos;
 
@@ -363,21 +363,13 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         String cause = runner == null ? null : runner.checkRequests();
         if (stoppedNanos > LIMITS.stoppedTimeoutNanos()) {
             cause = "the model process is stopped by a signal";
-        } else if (runner == null && artifact != null && isLoadOverdue(elapsedNanos)) {
+        } else if (runner == null && artifact != null && loadTimeout.countTick(LIMITS.loadTimeoutFactor())) {
             cause = "the load has not finished within --load-timeout of "
                     + context.loadTimeout().toSeconds() + " s";
         }
         if (cause != null) {
             reportFailure(ReplicaFailure.Kind.HUNG, cause);
         }
-    }
-
-    /** A starved thread may have no part in the load, so it extends the timeout only up to a bound. */
-    private boolean isLoadOverdue(long elapsedNanos) {
-        loadingNanos += elapsedNanos;
-        return loadTimeout.countTick()
-                || loadingNanos / LIMITS.loadTimeoutFactor()
-                        > context.loadTimeout().toNanos();
     }
 
     /** Returns whether the load may have read other bytes, so that neither its success nor its failure counts. */

@@ -55,10 +55,17 @@ final class ProgressClock {
         private final long timeoutNanos;
         private final IntPredicate isOperationThread;
         private long countedNanos;
+        private long elapsedNanos;
 
         private Timeout(long timeoutNanos, IntPredicate isOperationThread) {
             this.timeoutNanos = timeoutNanos;
             this.isOperationThread = isOperationThread;
+        }
+
+        /** As {@link #countTick()}, but waits for a CPU extend the timeout to at most {@code maxFactor} times. */
+        boolean countTick(int maxFactor) {
+            elapsedNanos += tickNanos;
+            return countTick() || elapsedNanos / maxFactor > timeoutNanos;
         }
 
         /** Counts the current tick, and returns whether the timeout has expired. */

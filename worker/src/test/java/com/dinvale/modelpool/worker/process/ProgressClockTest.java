@@ -6,6 +6,7 @@ import com.dinvale.modelpool.worker.process.SchedulerSample.Counters;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A thread is a function from the time to its counters. */
@@ -19,6 +20,7 @@ class ProgressClockTest {
 
     private long nowNanos;
     private int sampleCount;
+    private Predicate<ProgressClock.Timeout> tickCounter = ProgressClock.Timeout::countTick;
 
     private static LongFunction<Counters> createThread(boolean runnable, boolean running) {
         return nanos -> new Counters(false, runnable, running ? nanos : 1, 0, 1);
@@ -37,7 +39,7 @@ class ProgressClockTest {
             nowNanos += TICK_NANOS;
             clock.beginTick(TICK_NANOS);
             tickCount++;
-        } while (!timeout.countTick() && tickCount < maxTicks);
+        } while (!tickCounter.test(timeout) && tickCount < maxTicks);
         return tickCount;
     }
 
@@ -77,5 +79,12 @@ class ProgressClockTest {
         LongFunction<Counters> halfBusy = nanos -> new Counters(true, false, nanos / 2, 0, nanos);
 
         assertThat(runTicks(halfBusy, halfBusy, MAX_TICKS)).isBetween(190, 193);
+    }
+
+    @Test
+    void starvedThreadExtendsABoundedTimeoutOnlyByItsFactor() {
+        tickCounter = timeout -> timeout.countTick(4);
+
+        assertThat(runTicks(BLOCKED, STARVED, MAX_TICKS)).isEqualTo(401);
     }
 }
