@@ -28,6 +28,7 @@ final class Evaluation {
     private long attemptCount;
     private long resultCount;
     private long errorCount;
+    private long firstErrorNanos;
     private long clientErrorCount;
     /** When a verdict was first due. The attempts that began earlier must end before it is given. */
     private @Nullable Long dueNanos;
@@ -66,6 +67,7 @@ final class Evaluation {
     void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
         attemptCount += outcomes.getAttemptCount();
         resultCount += outcomes.getResultCount();
+        firstErrorNanos = errorCount == 0 ? nowNanos : firstErrorNanos;
         errorCount += countErrors(outcomes);
         clientErrorCount += outcomes.getClientErrorCount();
         if (outcomes.getOldestAttemptNanos() > (dueNanos == null ? 0 : nowNanos - dueNanos)) {
@@ -84,9 +86,15 @@ final class Evaluation {
 
     /** Returns why the version must halt at once, or null. {@code baseline} is the error ratio of the proven version. */
     @Nullable
-    String findFailure(double baseline) {
+    String findFailure(double baseline, long nowNanos) {
         if (replicaFailureCount >= LOADS.failureCount() && 2 * replicaFailureCount > readyCount) {
             return replicaFailureCount + " replicas of " + name + " failed; the last with: " + lastFailureMessage;
+        }
+        // Attempts that expire behind a blocked one never run, so they are not counted as errors.
+        if (isResultRequired(false)
+                && countUnanswered() >= ROLLOUT.sufficientRequestCount()
+                && nowNanos - firstErrorNanos >= ROLLOUT.maxSoakNanos()) {
+            return describeMissingResult();
         }
         return computeErrorEvidence(baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
     }
@@ -107,13 +115,11 @@ final class Evaluation {
         if (runningNanos != null && nowNanos - runningNanos < DEMAND.windowExpiryNanos()) {
             return new Verdict(Verdict.Kind.PENDING, "requests are still running on " + name);
         }
-        long unansweredCount = Math.max(errorCount, attemptCount - clientErrorCount);
+        long unansweredCount = countUnanswered();
         if (resultCount == 0 && (resultRequired || unansweredCount > 0)) {
             restartVerdict();
             return expired && (errorCount > 0 || unansweredCount >= LOADS.failureCount())
-                    ? new Verdict(
-                            Verdict.Kind.FAILED,
-                            "none of " + unansweredCount + " requests got a timely result from " + name)
+                    ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(Verdict.Kind.PENDING, name + " has had requests, and has yet to give a result");
         }
         // A single error may be chance.
@@ -121,6 +127,15 @@ final class Evaluation {
             return new Verdict(Verdict.Kind.PASSED, "");
         }
         return new Verdict(expired ? Verdict.Kind.FAILED : Verdict.Kind.PENDING, describeErrors());
+    }
+
+    /** Counts the attempts of a version that has given no result. */
+    private long countUnanswered() {
+        return Math.max(errorCount, attemptCount - clientErrorCount);
+    }
+
+    private String describeMissingResult() {
+        return "none of " + countUnanswered() + " requests got a timely result from " + name;
     }
 
     private String describeErrors() {

@@ -188,7 +188,7 @@ public final class Rollout {
         if (stage == Stage.HALTED) {
             return next.build();
         }
-        String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos));
+        String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos), nowNanos);
         if (failure == null && stage != Stage.ROLLING) {
             failure = findBreakingChange();
             getProgress(next).setIncompatible(failure != null);
