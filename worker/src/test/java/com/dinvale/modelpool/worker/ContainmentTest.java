@@ -263,4 +263,19 @@ class ContainmentTest {
             assertThat(sendRowLoop(10).join().outputs()).hasSize(1);
         }
     }
+
+    @Test
+    void freedTensorsDoNotCountTowardsTheMemoryLimit() throws IOException {
+        loadSquareModel(256 << 20);
+        Path process = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
+        long initialKibibytes = Long.parseLong(readStatusField(process, "VmData"));
+
+        for (int count = 0; count < 6; count++) {
+            assertThat(worker.sendRequest("square", createShape(1500)).join().outputs())
+                    .hasSize(1);
+        }
+
+        assertThat(Long.parseLong(readStatusField(process, "VmData")) - initialKibibytes)
+                .isLessThan(16 << 10);
+    }
 }
