@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,5 +67,15 @@ class QuotaAccuracyTest {
 
         assertThat(experiment.runExperiment(1, 300_000).getMessageCount())
                 .isLessThan(2200L * experiment.durationSeconds());
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    void distantGatewaysRefuseBurstsAsOneCentralBucketWould() {
+        assertThat(findExperiment("bursts of 200")
+                        .runExperiment(1, 30 * World.MILLISECOND)
+                        .getExcessRefusalPoints())
+                .as("excess refusal points")
+                .isLessThan(1);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,5 +151,23 @@ class QuotaOverdraftTest {
 
         assertThat(decisions.deniedCount).isZero();
         assertThat(decisions.overdrawnCount).isLessThan(100);
+    }
+
+    @Test
+    @ExpectedFailure(
+            journal = "bug-partition-multiplies-critical-quota.md",
+            message = "admissions of isolated gateways")
+    void isolatedGatewaysTogetherAdmitNoMoreThanACriticalQuota() {
+        startPool(Priority.CRITICAL);
+        world.gateways.forEach(first -> world.gateways.forEach(second -> world.network.changeBlock(first, second, 1)));
+        Decisions decisions = new Decisions();
+        world.time.scheduleRepeating(
+                MILLISECOND,
+                () -> world.selectRandom(world.gateways).getQuotas().acquireToken(MODEL, false, decisions));
+        world.time.advanceBy(2 * SECOND);
+
+        assertThat(decisions.grantedCount + decisions.overdrawnCount)
+                .as("admissions of isolated gateways")
+                .isLessThanOrEqualTo(2 * RATE + 2 * BURST);
     }
 }

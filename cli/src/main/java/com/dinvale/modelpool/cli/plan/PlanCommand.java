@@ -80,7 +80,9 @@ public final class PlanCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ModelProfile profile = readProfile();
-        long memoryMib = (long) Math.ceil(MEMORY_HEADROOM_FACTOR * (double) profile.peakMemoryBytes() / (1 << 20));
+        // The peak may be that of one request at a time, and the profile does not say which part of it requests share.
+        long memoryMib = (long)
+                Math.ceil(MEMORY_HEADROOM_FACTOR * slotsPerReplica * (double) profile.peakMemoryBytes() / (1 << 20));
         ReservePlan plan = ReserveSizer.planReserve(new ReserveGoal(
                 rate,
                 profile.serviceTimes(),

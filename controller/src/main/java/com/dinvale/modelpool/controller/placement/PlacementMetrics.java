@@ -80,6 +80,18 @@ public final class PlacementMetrics implements MeterBinder {
                                         "state",
                                         entry.getKey().state()),
                                 entry.getValue())));
+        // An autoscaler would take 0 for an idle pool, so an unknown slot count has no sample.
+        boolean known = !current.equals(ClusterInspector.Summary.EMPTY);
+        setRows(
+                registry,
+                "needed.slots",
+                "For each model, its reserve or the slots that its demand within the quota keeps busy, whichever is more",
+                known ? Stream.of(MultiGauge.Row.of(Tags.empty(), current.neededSlots())) : Stream.empty());
+        setRows(
+                registry,
+                "live.slots",
+                "Slots of the workers that are responsive and not cordoned",
+                known ? Stream.of(MultiGauge.Row.of(Tags.empty(), current.liveSlots())) : Stream.empty());
         List<ModelView> models = current.models();
         setModelRows(
                 registry,
@@ -124,13 +136,7 @@ public final class PlacementMetrics implements MeterBinder {
                 .baseUnit("bytes")
                 .description("Artifact bytes that remain to be put on disks ahead of demand")
                 .register(registry);
-        Gauge.builder(PREFIX + "needed.slots", () -> summary.neededSlots())
-                .description(
-                        "For each model, its reserve or the slots that its demand within the quota keeps busy, whichever is more")
-                .register(registry);
-        Gauge.builder(PREFIX + "live.slots", () -> summary.liveSlots())
-                .description("Slots of the workers that are responsive and not cordoned")
-                .register(registry);
+
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             FunctionCounter.builder(
                             PREFIX + "events",

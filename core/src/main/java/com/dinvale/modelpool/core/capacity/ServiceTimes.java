@@ -47,10 +47,12 @@ public final class ServiceTimes {
         return computeMean(nanos -> nanos);
     }
 
-    /** Returns the smallest sample that at least {@code percent} of them do not exceed. */
+    /**
+     * Returns the smallest sample that more than {@code percent} of them do not exceed, or the largest one. Each sample is
+     * the midpoint of a range of quantiles, so the one before it may lie below the percentile.
+     */
     public double getPercentileNanos(double percent) {
-        int rank = (int) Math.ceil(percent * sortedNanos.length / 100);
-        return sortedNanos[Math.clamp(rank - 1, 0, sortedNanos.length - 1)];
+        return sortedNanos[Math.clamp((long) (percent * sortedNanos.length / 100), 0, sortedNanos.length - 1)];
     }
 
     /** Returns the mean of {@code function} over the service times. */

@@ -32,6 +32,9 @@ final class ModelQuota {
     }
 
     void setPolicy(ModelPolicy policy, long nowNanos) {
+        if (!share.hasSameQuota(policy)) {
+            overdraftRenewalNanos = Long.MIN_VALUE;
+        }
         share.setPolicy(policy, nowNanos);
         ceiling.setLimits(policy.getQuotaRate(), policy.getQuotaBurst(), nowNanos);
         duplicates.setLimits(policy.getQuotaRate() * THRESHOLDS.shortFraction(), policy.getQuotaBurst(), nowNanos);
@@ -46,6 +49,10 @@ final class ModelQuota {
             peakBeforePause = share.localDemand.getPeak(pauseStartNanos);
         }
         backlogUntilNanos = untilNanos;
+    }
+
+    void discardSurplus() {
+        share.surplus.discardTokens();
     }
 
     private boolean exceedsBacklogLimit(long nowNanos) {
@@ -77,6 +84,7 @@ final class ModelQuota {
         boolean covered = protocol.takeToken(nowNanos);
         if (!covered && !peers.isDegraded(nowNanos)) {
             if (protocol.isQuotaExhausted(nowNanos) && !takeOverdraft(nowNanos)) {
+                protocol.refreshDebt(nowNanos);
                 share.denyToken(callback, share.bucket.getEmptyNanos(nowNanos));
                 return;
             }
@@ -92,13 +100,14 @@ final class ModelQuota {
 
     /**
      * When callers leave a stalled gateway, the tokens that it has kept are unspent, and the quota only seems exhausted. So
-     * each exhaustion begins with an overdraft of one share. It is charged as debt, and a lasting overload does not renew it.
+     * each exhaustion begins with an overdraft of one share. It is charged as debt, and is renewed
+     * only after the debt is repaid and the overload has ended.
      */
     private boolean takeOverdraft(long nowNanos) {
         if (nowNanos >= overdraftRenewalNanos) {
             overdraftCount = peers.ownShare < 1 ? (int) share.getOwnCapacity() : 0;
         }
-        overdraftRenewalNanos = nowNanos + THRESHOLDS.recoveryNanos();
+        overdraftRenewalNanos = nowNanos + Math.max(THRESHOLDS.recoveryNanos(), protocol.getRepaymentNanos(nowNanos));
         boolean available = overdraftCount > 0;
         overdraftCount -= available ? 1 : 0;
         return available;

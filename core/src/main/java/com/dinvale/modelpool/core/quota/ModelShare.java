@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.QuotaEntry;
 final class ModelShare {
     final TokenBucket bucket = new TokenBucket();
     final DemandMeter localDemand = new DemandMeter();
+    final SurplusTokens surplus = new SurplusTokens();
     private final PeerGroup peers;
     private ModelPolicy policy;
     private double lentFraction;
@@ -63,10 +64,23 @@ final class ModelShare {
                 > Math.max(noiseTokens, bucket.getCapacity() * THRESHOLDS.shortFraction() + 1);
     }
 
+    boolean hasSameQuota(ModelPolicy other) {
+        return policy.getQuotaRate() == other.getQuotaRate() && policy.getQuotaBurst() == other.getQuotaBurst();
+    }
+
+    /** A new quota inherits no surplus, and as debt at most one second of its rate, or its burst if that is more. */
     void setPolicy(ModelPolicy newPolicy, long nowNanos) {
+        boolean quotaChanged = !hasSameQuota(newPolicy);
         policy = newPolicy;
         localDemand.setPolicy(policy);
-        updateLimits(nowNanos);
+        if (quotaChanged) {
+            surplus.discardTokens();
+            resizeBucket(nowNanos);
+            double maxDebt = Math.max(getBurst(), policy.getQuotaRate());
+            bucket.addTokens(Math.max(0, -maxDebt - bucket.getTokens(nowNanos)), nowNanos);
+        } else {
+            updateLimits(nowNanos);
+        }
     }
 
     void setLentFraction(double fraction, long nowNanos) {
@@ -85,14 +99,26 @@ final class ModelShare {
     }
 
     void updateLimits(long nowNanos) {
+        double previousTokens = bucket.peekTokens(peers.validatedNanos);
+        resizeBucket(nowNanos);
+        double rate = policy.getQuotaRate();
+        surplus.addTokens(Math.max(0, previousTokens - bucket.getTokens(nowNanos)), rate, peers.validatedNanos);
+        bucket.addTokens(surplus.takeTokens(bucket.getDeficit(nowNanos), rate, nowNanos), nowNanos);
+    }
+
+    private void resizeBucket(long nowNanos) {
         double fraction = getFraction();
         bucket.setLimits(policy.getQuotaRate() * fraction, getBurst() * fraction - escrowCount, nowNanos);
     }
 
-    /** The balance falls no lower than one second of the rate, or the burst if that is more. */
     void chargeDebt(int debtCount, long nowNanos) {
-        double maxDebt = bucket.getTokens(nowNanos) + Math.max(getBurst(), policy.getQuotaRate());
-        bucket.addTokens(-Math.min(debtCount, maxDebt), nowNanos);
+        bucket.addTokens(-debtCount, nowNanos);
+    }
+
+    /** Returns the time in which the quota's whole rate repays the bucket's debt. */
+    long getRepaymentNanos(long nowNanos) {
+        return (long) Math.clamp(
+                -1e9 * bucket.getTokens(nowNanos) / policy.getQuotaRate(), 0.0, (double) TokenBucket.MAX_WAIT_NANOS);
     }
 
     /** A bucket with a small share overestimates the wait, so the estimate is limited to one token of the whole quota. */

@@ -21,6 +21,9 @@ final class PeerGroup {
     /** The fraction of every quota that belongs to this gateway. */
     double ownShare;
 
+    /** The last time at which expired shares and loans were dropped; the remaining ones were valid then. */
+    long validatedNanos;
+
     boolean canLend;
     boolean canAggregate;
     long maxRoundTripNanos;

@@ -6,8 +6,18 @@ import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.QuotaBatch;
+import com.dinvale.modelpool.api.proto.QuotaEntry;
 import java.util.*;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +43,12 @@ public final class QuotaManager {
 
     /** The models that may have a loan, so that idle ones cost nothing. */
     private final Set<QuotaProtocol> activeProtocols = new LinkedHashSet<>();
+
+    /**
+     * Models that have left the policy, and stay in {@link #models} until their loans have ended. A peer may skip the
+     * revisions without a model, so one that is added again must continue with the same loans.
+     */
+    private final Set<String> removedNames = new LinkedHashSet<>();
 
     /** Until this time, loans and tokens from an earlier incarnation may be in use. */
     private final long shareStartNanos;
@@ -74,7 +90,7 @@ public final class QuotaManager {
     public void acquireToken(String modelName, boolean duplicate, TokenCallback callback) {
         long nowNanos = expireShares();
         ModelQuota model = models.get(modelName);
-        if (model == null) {
+        if (model == null || removedNames.contains(modelName)) {
             callback.onTokenDenied(THRESHOLDS.contactNanos());
         } else {
             model.acquireToken(duplicate, callback, nowNanos);
@@ -127,18 +143,24 @@ public final class QuotaManager {
 
     /** {@code fillNewModels} says that no earlier incarnation knew the new models, so their buckets may start full. */
     public void onPolicy(PolicySnapshot snapshot, boolean fillNewModels) {
-        long nowNanos = clock.getNanos();
+        long nowNanos = expireShares();
+        boolean revisionSkipped = snapshot.getRevision() != policy.getRevision() + 1;
         policy = snapshot.getPolicy();
         if (shares.updateTargets(policy, fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
-        for (String name : List.copyOf(models.keySet())) {
+        removedNames.clear();
+        models.forEach((name, model) -> {
             if (snapshot.findModel(name) == null) {
-                QuotaProtocol protocol = Objects.requireNonNull(models.remove(name)).protocol;
-                activeProtocols.remove(protocol);
-                protocol.close();
+                removedNames.add(name);
+                model.protocol.denyWaiters();
             }
-        }
+            if (revisionSkipped || removedNames.contains(name)) {
+                // Under another quota, or as those of a new model, the peers' buckets may have filled faster.
+                model.discardSurplus();
+            }
+        });
+        dropRemovedModels();
         for (ModelPolicy modelPolicy : policy.getModelsList()) {
             ModelQuota model = models.get(modelPolicy.getName());
             if (model == null) {
@@ -147,6 +169,17 @@ public final class QuotaManager {
                 models.put(modelPolicy.getName(), new ModelQuota(peers, share, activeProtocols::add, nowNanos));
             } else {
                 model.setPolicy(modelPolicy, nowNanos);
+            }
+        }
+    }
+
+    private void dropRemovedModels() {
+        for (String name : List.copyOf(removedNames)) {
+            QuotaProtocol protocol = Objects.requireNonNull(models.get(name)).protocol;
+            if (protocol.getRole() == QuotaRole.LOCAL) {
+                protocol.close();
+                models.remove(name);
+                removedNames.remove(name);
             }
         }
     }
@@ -176,6 +209,7 @@ public final class QuotaManager {
             applyShares(nowNanos);
         }
         updatePermissions(nowNanos);
+        peers.validatedNanos = nowNanos;
         return nowNanos;
     }
 
@@ -203,6 +237,7 @@ public final class QuotaManager {
     private void maintainLoans(long nowNanos) {
         List.copyOf(activeProtocols).forEach(protocol -> protocol.maintainLoans(nowNanos));
         activeProtocols.removeIf(protocol -> protocol.getRole() == QuotaRole.LOCAL);
+        dropRemovedModels();
     }
 
     public void onPeerRestarted(String peerId) {

@@ -62,9 +62,13 @@ final class QuotaProtocol {
     }
 
     /** The model has left the policy. */
+    void denyWaiters() {
+        pending.denyWaiters(Long.MAX_VALUE);
+    }
+
+    /** The model has left the policy, and its loans have ended. */
     void close() {
         closed = true;
-        pending.denyWaiters(Long.MAX_VALUE);
     }
 
     /** Counts a request, and takes a token for it if one is available locally. */
@@ -92,6 +96,21 @@ final class QuotaProtocol {
             return loan.borrower.isQuotaExhausted(nowNanos);
         }
         return aggregate != null ? role == QuotaRole.AGGREGATOR && aggregate.hasAllShares() : peers.sessions.isEmpty();
+    }
+
+    /** Returns how long the quota is known to remain in debt. */
+    long getRepaymentNanos(long nowNanos) {
+        return loan != null ? loan.borrower.getRepaymentNanos(nowNanos) : share.getRepaymentNanos(nowNanos);
+    }
+
+    /** After a refusal, asks the aggregator again, because a new quota may have ended its debt early. */
+    void refreshDebt(long nowNanos) {
+        if (loan != null
+                && !loan.borrower.isOverloaded(nowNanos)
+                && getRepaymentNanos(nowNanos) > THRESHOLDS.tickNanos()) {
+            loan.borrower.countPrefetchDemand();
+            scheduleTimer(nowNanos);
+        }
     }
 
     /** Makes {@code callback} wait for a token; returns false if none can arrive in time. */

@@ -39,7 +39,7 @@ record QuotaThresholds(
     private static final long MILLISECOND = 1_000_000;
 
     /** The drift of two clocks that the bound tolerates. */
-    private static final double DRIFT_FACTOR = 1.03;
+    static final double DRIFT_FACTOR = 1.03;
 
     static final QuotaThresholds THRESHOLDS = new QuotaThresholds(
             /* loanNanos= */ 650 * MILLISECOND,

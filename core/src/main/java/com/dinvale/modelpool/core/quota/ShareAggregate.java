@@ -150,13 +150,15 @@ final class ShareAggregate {
             emptyNanos = Math.max(emptyNanos, backoffNanos);
             overloadedUntilNanos = nowNanos + Math.min(backoffNanos, THRESHOLDS.tickNanos());
         }
+        // More shares may arrive, so only debt is certain to keep the bucket empty for longer than a tick.
+        long repaymentNanos = hasAllShares() ? share.getRepaymentNanos(nowNanos) : 0;
         sendReply(
                 peer,
                 request,
                 TokenReply.newBuilder()
                         .setGrantedCount(grantedCount)
                         .setExpiredCount(request.getHeldCount() - heldCount)
-                        .setEmptyNanos(emptyNanos)
+                        .setEmptyNanos(Math.max(Math.min(emptyNanos, THRESHOLDS.tickNanos()), repaymentNanos))
                         .setOverloaded(nowNanos < overloadedUntilNanos));
     }
 

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.quota;
 
 import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
 import com.dinvale.modelpool.api.proto.TokenReply;
 import com.dinvale.modelpool.api.proto.TokenRequest;
@@ -28,10 +29,16 @@ final class TokenBorrower {
     private long emptyUntilNanos;
     private long overloadedUntilNanos;
 
+    /** When the aggregator will have repaid its debt, under the quota of {@link #debtPolicy}. */
+    private long debtUntilNanos;
+
+    private ModelPolicy debtPolicy;
+
     TokenBorrower(PeerGroup peers, ModelShare share, PeerSession aggregator) {
         this.peers = peers;
         this.share = share;
         this.aggregator = aggregator;
+        debtPolicy = share.getPolicy();
     }
 
     /** Spends one of the granted tokens, unless none is left or they have expired. */
@@ -47,7 +54,12 @@ final class TokenBorrower {
 
     /** Whether the aggregator has said that it has no token. */
     boolean isQuotaExhausted(long nowNanos) {
-        return nowNanos < emptyUntilNanos || isOverloaded(nowNanos);
+        return nowNanos < emptyUntilNanos || isOverloaded(nowNanos) || getRepaymentNanos(nowNanos) > 0;
+    }
+
+    /** Returns how long the aggregator of a critical model remains in debt. */
+    long getRepaymentNanos(long nowNanos) {
+        return share.isCritical() && share.hasSameQuota(debtPolicy) ? Math.max(0, debtUntilNanos - nowNanos) : 0;
     }
 
     /** Whether the aggregator has just refused tokens. Until the next request can be answered, nothing waits and tokens are prefetched. */
@@ -110,6 +122,8 @@ final class TokenBorrower {
         tokenExpiryNanos = requestNanos + THRESHOLDS.tokenNanos();
         unsettled |= reply.getGrantedCount() > 0;
         emptyUntilNanos = requestNanos + Math.min(reply.getEmptyNanos(), THRESHOLDS.tickNanos());
+        debtUntilNanos = requestNanos + reply.getEmptyNanos();
+        debtPolicy = share.getPolicy();
         overloadedUntilNanos = reply.getOverloaded() ? Math.max(nowNanos, emptyUntilNanos) + 2 * getCycleNanos() : 0;
         return true;
     }

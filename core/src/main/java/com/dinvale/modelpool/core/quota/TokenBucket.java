@@ -30,6 +30,11 @@ final class TokenBucket {
         return tokens;
     }
 
+    /** Returns the balance at {@code timeNanos} or at the last update, whichever is later, without an update. */
+    double peekTokens(long timeNanos) {
+        return Math.min(capacity, tokens + Math.max(0, timeNanos - updatedNanos) * ratePerNano);
+    }
+
     double getDeficit(long nowNanos) {
         return capacity - getTokens(nowNanos);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.dinvale.modelpool.api.InvalidInputException;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,5 +63,16 @@ class ReserveSizerTest {
         assertThatThrownBy(() -> createGoal(100, 180, 10, 1)).hasMessageContaining("failure share is 10.0");
         assertThatThrownBy(() -> createGoal(Double.NaN, 180, 0.1, 1)).hasMessageContaining("rate is NaN");
         assertThatThrownBy(() -> createGoal(1e12, 180, 0.1, 1)).hasMessageContaining("slots busy");
+    }
+
+    /** One slow input in 90 appears in only two of a profile's 200 midpoint quantiles. */
+    @Test
+    void budgetBelowTheTimeOfJustOverOnePercentOfTheInputsIsRejected() {
+        double[] samplesNanos = new double[200];
+        Arrays.setAll(samplesNanos, index -> (index + 0.5) / 200 > 89.0 / 90 ? 400e6 : 5e6);
+
+        assertThatThrownBy(() ->
+                        new ReserveGoal(300, new ServiceTimes(samplesNanos), 180_000_000, 0.1, 1, 1_000_000, 0.95))
+                .hasMessageContaining("must exceed the p99 of the service time, 400ms");
     }
 }

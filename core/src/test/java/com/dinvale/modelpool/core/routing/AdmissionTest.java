@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.core.routing.VirtualPool.Request;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -410,5 +411,60 @@ class AdmissionTest {
             pool.clock.advanceBy(100 * MILLISECOND);
         }
         assertThat(requests).allMatch(Request::hasResult);
+    }
+
+    /** The requests that are running at 2 s report a service time that includes a stall of 2 s. */
+    private VirtualTraffic sendTrafficThroughStall() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        VirtualPool.Worker worker = pool.addWorker(128);
+        worker.addReplica("model", 128, 0, () -> 30 * MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 3000, 1, 0);
+        pool.clock.advanceBy(2 * SECOND);
+        worker.links.getFirst().reportedStallNanos = 2 * SECOND;
+        traffic.rate = 0;
+        pool.clock.advanceBy(31 * MILLISECOND);
+        worker.links.getFirst().reportedStallNanos = 0;
+        VirtualTraffic resumed = new VirtualTraffic(pool, "model", 3000, 1, 0);
+        pool.clock.advanceBy(3 * SECOND);
+        return resumed;
+    }
+
+    @Test
+    void serviceTimeThatAStallRaisedAboveTheDeadlineIsMeasuredAgainAtOnce() {
+        assertThat(sendTrafficThroughStall().getSuccessRatio(2.1, 4)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-refusals-after-stall.md", message = "success during the measurement")
+    void stallCausesNoRefusalAfterItHasEnded() {
+        assertThat(sendTrafficThroughStall().getSuccessRatio(2, 2.1))
+                .as("success during the measurement")
+                .isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-bursts-refused-as-overload.md", message = "success of bursts")
+    void burstsNearTheCapacityWaitWhileTheirDeadlineHasRoom() {
+        pool.addModel("model", Priority.STANDARD, 6000);
+        addReplicas(2, 20);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 180, 10, 0, 1, 2, 3);
+        pool.clock.advanceBy(126 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(0, 120)).as("success of bursts").isGreaterThan(0.999);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-cold-surge-admitted-late.md", message = "fallbacks of the surge")
+    void coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut() {
+        pool.addModel("model", Priority.BULK, 1500);
+        addReplicas(4, 100);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 1000, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(4 * SECOND);
+
+        assertThat(traffic.selectRequests(0, 2)
+                        .filter(request -> request.getStatus().equals("DEADLINE"))
+                        .count())
+                .as("fallbacks of the surge")
+                .isLessThan(20);
     }
 }

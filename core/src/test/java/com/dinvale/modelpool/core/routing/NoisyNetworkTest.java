@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -110,5 +111,24 @@ class NoisyNetworkTest {
         long[] latencyNanos = runTraffic(2, 1, 12).listResultNanos(8, 10);
 
         assertThat(latencyNanos[latencyNanos.length / 2] / MILLISECOND).isLessThan(400);
+    }
+
+    /** No worker fails, so every hedge is needless. One message in 20 is 20 ms late on average. */
+    @Test
+    @ExpectedFailure(journal = "bug-needless-hedges-miss-deadlines.md", message = "hedges without a failure")
+    void veryNoisyNetworkCausesFewHedges() {
+        pool = new VirtualPool(4, true, 1);
+        pool.oneWayNanos =
+                () -> 150_000 + (long) (pool.random.nextInt(20) == 0 ? 20e6 * pool.random.nextExponential() : 0);
+        pool.addModel("model", Priority.CRITICAL, 180);
+        for (int index = 0; index < 32; index++) {
+            pool.addWorker(1).addReplica("model", 1, 0, () -> (pool.random.nextInt(100) < 15 ? 120 : 30) * MILLISECOND);
+        }
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 650, 1, 0, 1, 2, 3);
+        pool.clock.advanceBy(61 * SECOND);
+
+        assertThat(pool.countAttempts("model", AttemptEvent.HEDGED))
+                .as("hedges without a failure")
+                .isLessThan(traffic.requests.size() / 20);
     }
 }

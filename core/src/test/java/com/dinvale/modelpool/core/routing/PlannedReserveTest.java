@@ -9,13 +9,16 @@ import com.dinvale.modelpool.core.capacity.ReserveGoal;
 import com.dinvale.modelpool.core.capacity.ReservePlan;
 import com.dinvale.modelpool.core.capacity.ReserveSizer;
 import com.dinvale.modelpool.core.capacity.ServiceTimes;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The production router and slots, with only the slots that survive a failure of a planned reserve. */
 class PlannedReserveTest {
     private final VirtualPool pool = new VirtualPool(4, true, 1);
+    private int batchSize = 1;
 
     @ParameterizedTest
     @CsvSource({"3000, 180, 300", "3000, 40, 300", "3000, 45, 3000", "300, 60, 300", "300, 180, 300", "30, 100, 300"})
@@ -35,6 +38,13 @@ class PlannedReserveTest {
                         .toArray());
     }
 
+    @Test
+    @ExpectedFailure(journal = "bug-plan-ignores-batches.md", message = "p99 in ms")
+    void plannedReserveHoldsItsBudgetForBatchedArrivals() {
+        batchSize = 10;
+        assertBudgetHolds(300, 60, 300, 30 * MILLISECOND);
+    }
+
     private void assertBudgetHolds(double rate, long budgetMillis, long roundTripMicros, double... samplesNanos) {
         ReservePlan plan = ReserveSizer.planReserve(new ReserveGoal(
                 rate,
@@ -52,9 +62,9 @@ class PlannedReserveTest {
         }
         int endSecond = (int) (30_000 / rate);
 
-        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1, 2, 3);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, batchSize, 0, 1, 2, 3);
         pool.clock.advanceBy((endSecond + 1) * SECOND);
 
-        assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).isLessThan((double) budgetMillis);
+        assertThat(traffic.getLatencyMillis(0.99, 1, endSecond)).as("p99 in ms").isLessThan((double) budgetMillis);
     }
 }

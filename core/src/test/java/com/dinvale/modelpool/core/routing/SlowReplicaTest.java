@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.routing.ModelStatistics.AttemptEvent;
 import com.dinvale.modelpool.core.routing.VirtualPool.ModelProcess;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -143,5 +144,17 @@ class SlowReplicaTest {
         if (rate < 720) {
             assertThat(traffic.getLatencyMillis(0.95, 10, 20)).isLessThan(110);
         }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-slow-processor-loses-requests.md", message = "success after the slowdown")
+    void suddenlySlowProcessorsLoseNoRequest() {
+        VirtualTraffic traffic = startReceipts(0);
+        selectVictims().forEach(process -> process.slowdown = 10);
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(SLOW_SECOND, SLOW_SECOND + 2))
+                .as("success after the slowdown")
+                .isEqualTo(1);
     }
 }

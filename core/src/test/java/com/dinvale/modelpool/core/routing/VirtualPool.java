@@ -15,6 +15,7 @@ import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
+import com.dinvale.modelpool.api.proto.WorkerMessage;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.core.quota.TokenCallback;
 import com.dinvale.modelpool.core.slots.DispatchEndpoint;
@@ -514,6 +515,9 @@ final class VirtualPool {
         /** Each result takes this long to arrive, while small messages overtake it. */
         long resultTransitNanos;
 
+        /** Is added to the reported service times, as by a worker that stalled and reads its results before its timers run. */
+        long reportedStallNanos;
+
         LongSupplier transferredBytes = () -> 0;
 
         Link(Gateway gateway, Worker worker) {
@@ -523,8 +527,8 @@ final class VirtualPool {
             Request empty = new Request("", "", 0);
             session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
                 countMessage(message.getBodyCase());
-                Runnable delivery =
-                        () -> gateway.runTask(() -> opened.onMessage(message, payload != null ? payload : empty));
+                Runnable delivery = () ->
+                        gateway.runTask(() -> opened.onMessage(addStall(message), payload != null ? payload : empty));
                 if (payload != null && resultTransitNanos > 0) {
                     clock.schedule(resultTransitNanos, delivery);
                 } else {
@@ -536,6 +540,16 @@ final class VirtualPool {
         @Override
         public long getTransferredBytes(long attemptId) {
             return transferredBytes.getAsLong();
+        }
+
+        private WorkerMessage addStall(WorkerMessage message) {
+            if (reportedStallNanos == 0 || !message.hasCompleted()) {
+                return message;
+            }
+            WorkerMessage.Builder stalled = message.toBuilder();
+            stalled.getCompletedBuilder()
+                    .setServiceNanos(message.getCompleted().getServiceNanos() + reportedStallNanos);
+            return stalled.build();
         }
 
         private void countMessage(Enum<?> body) {

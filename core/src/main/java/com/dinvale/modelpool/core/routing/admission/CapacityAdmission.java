@@ -38,6 +38,7 @@ public final class CapacityAdmission {
     private boolean overloaded;
     private long lastRefusalNanos;
     private long measuredNanos;
+    private long claimedNanos;
     private long congestedNanos;
 
     /** {@code queueDigest} is empty for the queue of the serving versions. */
@@ -57,6 +58,7 @@ public final class CapacityAdmission {
         this.occupancy = occupancy;
         this.refusals = refusals;
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
+        claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
     }
 
@@ -109,9 +111,14 @@ public final class CapacityAdmission {
 
     /** Lets one request per {@code recheckNanos} through an execution time that forbids all of them, so that it is measured again. */
     public boolean claimMeasurement(long nowNanos) {
-        if (nowNanos - measuredNanos < THRESHOLDS.recheckNanos() || model.getInFlightCount() > 0) {
+        // An estimate above the model's own deadline is more likely the result of a stall, however recent its samples
+        // are.
+        long previousNanos =
+                model.getExecutionNanos() > model.getPolicy().getDeadlineNanos() ? claimedNanos : measuredNanos;
+        if (nowNanos - previousNanos < THRESHOLDS.recheckNanos() || model.getInFlightCount() > 0) {
             return false;
         }
+        claimedNanos = nowNanos;
         measuredNanos = nowNanos;
         // At so few samples, a moving average that a stall has inflated would refuse requests for a minute.
         model.serviceTime.restartMean();

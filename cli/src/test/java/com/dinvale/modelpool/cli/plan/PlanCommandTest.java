@@ -1,0 +1,32 @@
+package com.dinvale.modelpool.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class PlanCommandTest {
+    @ParameterizedTest
+    @CsvSource({"1, 320", "2, 640", "4, 1280"})
+    void memoryCoversARequestInEverySlotOfAReplica(int slotCount, int expectedMib, @TempDir Path directory)
+            throws IOException {
+        Path profile = Files.writeString(
+                directory.resolve("profile.json"),
+                "{\"service_samples_ms\": [30], \"peak_memory_bytes\": " + (256 << 20) + "}");
+        PlanCommand command = new PlanCommand();
+        StringWriter output = new StringWriter();
+
+        new CommandLine(command)
+                .setOut(new PrintWriter(output))
+                .execute("--rate=10", "--p99=PT3S", "--slots-per-replica=" + slotCount, "--profile=" + profile);
+
+        assertThat(output.toString()).contains("memory: " + expectedMib + "MiB");
+    }
+}
