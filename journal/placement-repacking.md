@@ -28,6 +28,11 @@ search of all reachable layouts. The first version failed in 8 of 2,500 seeds:
 | 3 | The check counted replicas beyond a lowered `max_replicas` | Fixed |
 | 4 | [The chain is beyond the search](bug-long-chain-of-moves-not-found.md) | Open |
 
+With 4,000 nearly full workers of which a quarter is killed, the first version took up to 1.8 s for a round, because sorting
+was not counted as visits. With that counted and 40,000 visits, repacking took at most 93 ms of such a round, and 360 ms in a
+pool with free capacity and two zones. The whole round still took up to 1.0 to 1.7 s in virtual time, where the ordinary searches
+have no time limit. These are single runs on shared CPUs.
+
 ## Limits
 
 - Two non-critical replicas that would have to swap workers, with no room for a third, stay where they are.

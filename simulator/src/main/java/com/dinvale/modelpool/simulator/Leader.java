@@ -193,7 +193,11 @@ final class Leader implements PolicyLog, LeaderHost {
                 + assignment.getEvictionsList().stream()
                         .map(eviction -> eviction.getDigest() + " " + eviction.getCause())
                         .toList());
-        pinnedChecker.checkAssignment(workerId, assignment, state.policy());
+        pinnedChecker.checkAssignment(
+                workerId,
+                assignment,
+                state.policy(),
+                () -> core.getPlanner().createInspector().listWorkers());
         ControlLink.Session session = sessions.get(workerId);
         if (session != null) {
             sendMessage(

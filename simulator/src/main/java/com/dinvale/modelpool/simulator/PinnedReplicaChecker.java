@@ -2,7 +2,23 @@ package com.dinvale.modelpool.simulator;
 
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
+import com.dinvale.modelpool.api.proto.Assignment;
+import com.dinvale.modelpool.api.proto.DesiredReplica;
+import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaState;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
+import com.dinvale.modelpool.api.proto.WorkerReport;
+import com.dinvale.modelpool.core.placement.ClusterInspector;
 import java.util.*;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Checks P6 for one term: judges each eviction by the reports that the leader had when it sent it. */
 final class PinnedReplicaChecker {
@@ -40,28 +56,28 @@ final class PinnedReplicaChecker {
         }
     }
 
-    void checkAssignment(String workerId, Assignment assignment, PolicySnapshot policy) {
+    /** {@code workers} gives the leader's view of the workers. */
+    void checkAssignment(
+            String workerId,
+            Assignment assignment,
+            PolicySnapshot policy,
+            Supplier<List<ClusterInspector.WorkerView>> workers) {
         PendingChanges pending = getPendingChanges(workerId);
         pending.lastSequence = assignment.getSequence();
         for (DesiredReplica replica : assignment.getReplicasList()) {
             if (replica.getReplicaClass() != ReplicaClass.PINNED) {
+                checkUnpin(workerId, replica, policy, workers);
                 pending.unpinnedDigests.add(replica.getDigest());
             }
         }
         for (Eviction eviction : assignment.getEvictionsList()) {
-            boolean pinned = listReadyReplicas(workerId).stream()
-                            .anyMatch(replica -> replica.getDigest().equals(eviction.getDigest())
-                                    && replica.getReplicaClass() == ReplicaClass.PINNED)
-                    && !pending.unpinnedDigests.contains(eviction.getDigest());
+            boolean pinned = isPinned(workerId, eviction.getDigest());
             pending.evictedDigests.add(eviction.getDigest());
             ModelPolicy model = policy.findModel(eviction.getModel());
             if (!pinned || model == null || policy.findApproval(eviction.getModel(), eviction.getDigest()) == null) {
                 continue;
             }
-            long remainingCount = replicasByWorker.keySet().stream()
-                    .flatMap(id -> listRemainingReplicas(id).stream())
-                    .filter(replica -> replica.getModel().equals(model.getName()))
-                    .count();
+            long remainingCount = countRemainingReplicas(model);
             // A swap for a ready replica on the same worker takes nothing from a reserve that is already short.
             boolean swapped = listRemainingReplicas(workerId).stream()
                     .anyMatch(replica -> replica.getModel().equals(model.getName()));
@@ -74,6 +90,60 @@ final class PinnedReplicaChecker {
                                 + " ready replicas for a reserve of " + model.getReserveReplicas());
             }
         }
+    }
+
+    /** Only a critical reserve may take from another. With several digests, the replica may be a canary, which is no part of one. */
+    private void checkUnpin(
+            String workerId,
+            DesiredReplica replica,
+            PolicySnapshot policy,
+            Supplier<List<ClusterInspector.WorkerView>> workers) {
+        String digest = replica.getDigest();
+        ModelPolicy model = policy.findModel(replica.getModel());
+        if (model != null
+                && model.getApprovedCount() == 1
+                && isPinned(workerId, digest)
+                && countRemainingReplicas(model) <= model.getReserveReplicas()
+                && (model.getPriority() == Priority.CRITICAL
+                        || policy.getPolicy().getModelsList().stream()
+                                .filter(other -> other.getPriority() == Priority.CRITICAL)
+                                .allMatch(other -> isReserveWhole(other, workers.get())))) {
+            throw new ViolationException(
+                    "P6", "the replica of " + digest + " on " + workerId + " is unpinned without a replacement");
+        }
+    }
+
+    /** A terminating worker is about to exit, so its replicas do not count. */
+    private static boolean isReserveWhole(ModelPolicy model, List<ClusterInspector.WorkerView> workers) {
+        List<ReplicaStatus> pinned = workers.stream()
+                .filter(worker -> !worker.terminating())
+                .flatMap(worker -> worker.replicas().stream())
+                .filter(replica -> replica.getModel().equals(model.getName())
+                        && replica.getState() == ReplicaState.READY
+                        && replica.getReplicaClass() == ReplicaClass.PINNED)
+                .toList();
+        // A canary is no part of the reserve, and the view does not say which version that is.
+        return pinned.stream()
+                                .map(replica -> List.of(replica.getDigest(), replica.getMemoryBytes()))
+                                .distinct()
+                                .count()
+                        <= 1
+                && pinned.size() >= model.getReserveReplicas()
+                && pinned.stream().mapToInt(ReplicaStatus::getExclusiveSlots).sum() >= model.getReserveSlots();
+    }
+
+    private boolean isPinned(String workerId, String digest) {
+        return listReadyReplicas(workerId).stream()
+                        .anyMatch(replica ->
+                                replica.getDigest().equals(digest) && replica.getReplicaClass() == ReplicaClass.PINNED)
+                && !getPendingChanges(workerId).unpinnedDigests.contains(digest);
+    }
+
+    private long countRemainingReplicas(ModelPolicy model) {
+        return replicasByWorker.keySet().stream()
+                .flatMap(id -> listRemainingReplicas(id).stream())
+                .filter(replica -> replica.getModel().equals(model.getName()))
+                .count();
     }
 
     /** Plants {@link PlantedBug#EVICTED_PINNED_REPLICA}. */

@@ -17,8 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P6. A pinned replica leaves a healthy worker only if its model keeps its warm set; no worker holds more than it has room
- * for; and a model that stays within its reserved slots is served, whatever the others do.
+ * P6. A pinned replica leaves a healthy worker only if its model keeps its warm set, or a critical reserve that is short
+ * takes its capacity; no worker holds more than it has room for;
+ * and a model that stays within its reserved slots is served, whatever the others do.
  */
 final class ReserveCheck extends PromiseCheck {
     /** Random arrivals queue without bound near full utilization, so the reserve is checked up to this. */
@@ -80,7 +81,23 @@ final class ReserveCheck extends PromiseCheck {
                 // The replacement of a moved replica may be on a worker that failed or came back between the samples.
                 boolean warmSetKept = keptCounts[model] >= formerCounts[model]
                         || keptCounts[model] + Math.max(lostCounts[model], joinedCounts[model]) >= minimum;
+                boolean preempted = !isCritical(model)
+                        && Objects.requireNonNull(status.workers().get(id)).replicas().stream()
+                                .filter(other -> other.replicaClass().equals("pinned")
+                                        && !hasReadyReplica(
+                                                Objects.requireNonNull(
+                                                        before.workers().get(id)),
+                                                other.model()))
+                                .mapToInt(other -> workload.findModelIndex(other.model()))
+                                .anyMatch(other -> other >= 0
+                                        && isCritical(other)
+                                        && formerCounts[other]
+                                                < workload.getModels()
+                                                        .get(other)
+                                                        .group()
+                                                        .minReplicas());
                 if (!warmSetKept
+                        && !preempted
                         && !hasReadyReplica(
                                 Objects.requireNonNull(status.workers().get(id)), replica.model())
                         && policies.isApprovedByNewest(model, replica.digest(), toMicros)) {
@@ -97,6 +114,10 @@ final class ReserveCheck extends PromiseCheck {
                     >= Math.max(1, workload.getModels().get(model).group().minReplicas());
             (whole ? demand.wholeSeconds : demand.shortSeconds).set(fromSecond, toSecond);
         });
+    }
+
+    private boolean isCritical(int model) {
+        return workload.getModels().get(model).group().hasCriticalPriority();
     }
 
     private static boolean hasReadyReplica(WorkerStatus worker, String model) {

@@ -216,6 +216,18 @@ class CheckerTest {
         assertViolated(violated);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, ''", "false, P6"})
+    void pinnedReplicaGivesWayOnlyToACriticalReserveThatIsShort(boolean killed, String violated) {
+        List<ReplicaStatus> invoice = List.of(new ReplicaStatus("invoice-classifier", "invoice", "ready", "pinned"));
+        history.addStatus(1, 1, List.of(PINNED, PINNED, PINNED, PINNED, invoice));
+        history.addStatus(2, 1, List.of(killed ? List.of() : PINNED, PINNED, PINNED, PINNED, PINNED));
+        if (killed) {
+            history.addFault(Action.KILL, NodeRole.WORKER, 0, 1.2, 1.8);
+        }
+        assertViolated(violated);
+    }
+
     @Test
     void overfullWorkerViolatesP6() {
         history.addStatus(

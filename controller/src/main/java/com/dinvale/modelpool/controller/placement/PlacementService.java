@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.StateCommand;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,13 @@ public final class PlacementService implements LeaderService {
                 writer.getState().message().getWorkersList(),
                 new Host());
         planner = core.getPlanner();
+        // The clocks of two controllers may differ, but the age only decides when planning begins.
+        writer.getState().message().getHistoryList().stream()
+                .filter(entry -> entry.getChangesCount() > 0)
+                .mapToLong(HistoryEntry::getTimeMillis)
+                .max()
+                .ifPresent(millis -> planner.setInheritedChangeAge(
+                        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - millis)));
         summaryTimer = context.getScheduler().scheduleRepeating(SUMMARY_PERIOD_NANOS, this::publishSummary);
     }
 
@@ -117,7 +126,10 @@ public final class PlacementService implements LeaderService {
     }
 
     private void publishSummary() {
-        metrics.setSummary(planner.createInspector().createSummary());
+        metrics.setSummary(
+                planner.isDiscovering()
+                        ? ClusterInspector.Summary.EMPTY
+                        : planner.createInspector().createSummary());
         for (PlacementEvent.Kind kind : PlacementEvent.Kind.values()) {
             long count = planner.getEvents().getCount(kind);
             metrics.addEvents(kind, count - publishedEventCounts.getOrDefault(kind, 0L));

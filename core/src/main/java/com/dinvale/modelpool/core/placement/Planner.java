@@ -92,6 +92,13 @@ public final class Planner {
         expectedWorkerCount = workerCount;
     }
 
+    /** Takes the time since the pool last changed under an earlier leader, which may have failed before it planned that. */
+    public void setInheritedChangeAge(long ageNanos) {
+        if (ageNanos < LIVENESS.maxDiscoveryNanos()) {
+            expectedWorkerCount = 0;
+        }
+    }
+
     public EventLog getEvents() {
         return events;
     }
@@ -228,7 +235,7 @@ public final class Planner {
         for (ModelState model : dueModels) {
             applyRules(DemandRules.REPLACEMENT_RULES, model);
             models.updateSupply(model);
-            writer.applyActions(DemandRules.scaleIn(state, model));
+            writer.applyActions(DemandRules.scaleIn(state, model, rollouts.hasUnreportedGateway()));
         }
         List<ModelState> growing = DemandRules.listGrowingModels(state);
         for (ModelState model : growing) {

@@ -108,4 +108,19 @@ class ReachabilityTest {
             pool.advanceSeconds(3.03);
         }
     }
+
+    @Test
+    void gatewayThatReachesNoReplicaOfAModelGetsOne() {
+        pool.addModels(
+                pool.createModel("single", Priority.STANDARD, 256, 10, 0, 1).setDeadlineNanos(180_000_000));
+        pool.waitUntilSettled();
+        partitionWorkers(1, pool.listHolders("single"));
+        pool.advanceSeconds(5);
+        SimulatedClient client = new SimulatedClient(pool, Map.of("single", 10.0));
+        pool.advanceSeconds(10);
+        client.replies.clear();
+        pool.advanceSeconds(30);
+        assertThat(client.computeSuccessRatio()).isEqualTo(1);
+        assertThat(pool.listReady("single")).hasSize(2);
+    }
 }

@@ -114,6 +114,11 @@ class RepackingPropertyTest {
             } else if (choice == 8) {
                 log.append("\nkill " + worker.id);
                 worker.kill();
+                if (new LayoutOracle(listModels(), listWorkers()).canReachReserves()) {
+                    List<String> whole = listWholeReserves();
+                    pool.advanceSeconds(0.15);
+                    waitKeepingReserves(whole, pool.planner::isSettled);
+                }
             } else {
                 long nanos = random.nextLong(5_000_000_000L);
                 log.append("\npause the zone of " + worker.id + " for " + nanos + " ns");

@@ -89,6 +89,8 @@ final class SimulatedPool {
     Planner planner;
     long loadNanos = 3_050_000_000L;
     boolean storeDown;
+    /** Whether the reports of {@link #ratesByModel} reach the leader. */
+    boolean demandReported = true;
     /** Of the gateways that are added later. */
     boolean hedging = true;
     /** What a replica of each version does with a request. */
@@ -375,7 +377,9 @@ final class SimulatedPool {
                 report.addModels(demand);
             }
         });
-        planner.onDemandReport(gatewayId, report.build());
+        if (demandReported) {
+            planner.onDemandReport(gatewayId, report.build());
+        }
     }
 
     private void addOutcomes(ModelDemand.Builder demand) {

@@ -14,6 +14,7 @@ import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a worker can take the replica of one {@link ReplicaRequest}, and at what cost. */
@@ -37,8 +38,11 @@ final class CandidateScorer {
     private final ModelState model;
     private final VictimSelector victims;
     private final Set<WorkerState> holders;
+    private final Predicate<WorkerState> eligible;
 
-    CandidateScorer(ClusterState state, ReplicaRequest request, VictimSelector victims) {
+    CandidateScorer(
+            ClusterState state, ReplicaRequest request, VictimSelector victims, Predicate<WorkerState> eligible) {
+        this.eligible = eligible;
         this.state = state;
         this.request = request;
         this.victims = victims;
@@ -49,7 +53,9 @@ final class CandidateScorer {
     /** Returns null if the worker cannot take the replica. {@code suppliedSlots} is what the model has so far. */
     @Nullable
     Candidate evaluateWorker(Occupancy occupancy, boolean mayLoad, double suppliedSlots) {
-        if (!occupancy.getWorker().isSchedulable() || !occupancy.getWorker().allowsRuntime(request.version())) {
+        if (!occupancy.getWorker().isSchedulable()
+                || !eligible.test(occupancy.getWorker())
+                || !occupancy.getWorker().allowsRuntime(request.version())) {
             return null;
         }
         Replica existing = null;

@@ -17,16 +17,21 @@ import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Rollout;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.SlotEstimate;
+import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
 public final class DemandRules {
     /** In the order in which they apply. They precede the estimate of the supply. */
-    public static final List<Rule> REPLACEMENT_RULES =
-            List.of(DemandRules::loadCanary, DemandRules::evictExcess, DemandRules::retireObsolete);
+    public static final List<Rule> REPLACEMENT_RULES = List.of(
+            DemandRules::loadCanary,
+            DemandRules::evictExcess,
+            DemandRules::retireObsolete,
+            DemandRules::loadForCutOffGateway);
 
     private DemandRules() {}
 
@@ -84,13 +89,19 @@ public final class DemandRules {
                 : search.finishSearch(covered);
     }
 
-    /** Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced. */
-    public static List<Action> scaleIn(ClusterState state, ModelState model) {
+    /**
+     * Demotes the replicas that the recent peak did not need. They stay loaded until they are displaced.
+     * {@code demandUnknown} says that a gateway may be using them without reporting it.
+     */
+    public static List<Action> scaleIn(ClusterState state, ModelState model, boolean demandUnknown) {
         SlotEstimate estimate = model.getSlots();
         if (estimate.isBelowTarget()) {
             return List.of();
         }
         List<Action> actions = new ArrayList<>(WorkerSearch.clearPendingCause(model, Purpose.DEMAND));
+        if (demandUnknown) {
+            return actions;
+        }
         double retainedSlots = DEMAND.scaleMargin() * estimate.getPeakRequiredSlots();
         double slots = estimate.getSuppliedSlots();
         // A new leader has no peak yet, and a load that requests wait for must not be displaced by the next one.
@@ -126,6 +137,30 @@ public final class DemandRules {
         WorkerSearch search = new WorkerSearch(
                 state, new ReplicaRequest(model, rollout.getVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT), 1);
         return search.finishSearch(search.placeReplicas(new Shortfall(1, 0), 1).isCovered());
+    }
+
+    /** Loads a replica for a gateway that has requests for the model, but no link to a worker with one. */
+    private static List<Action> loadForCutOffGateway(ClusterState state, ModelState model) {
+        List<Replica> replicas = state.selectReplicas(model, replica -> replica.isInService() && !replica.isRetiring());
+        if (replicas.isEmpty() || replicas.size() >= model.getMaxReplicas()) {
+            return List.of();
+        }
+        for (String gatewayId : replicas.getFirst().getWorker().getCutOffGateways()) {
+            Predicate<WorkerState> reachable = worker -> worker.isReachableFrom(gatewayId);
+            if (model.getDemand().isRequestedAt(gatewayId, state.getNanos())
+                    && !state.isGatewayIsolated(gatewayId)
+                    && replicas.stream()
+                            .allMatch(replica ->
+                                    replica.getWorker().getCutOffGateways().contains(gatewayId))) {
+                WorkerSearch search = new WorkerSearch(
+                        state, new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND), 1, reachable);
+                search.placeReplicas(new Shortfall(1, 0), 1);
+                if (!search.getActions().isEmpty()) {
+                    return search.getActions();
+                }
+            }
+        }
+        return List.of();
     }
 
     private static List<Action> evictExcess(ClusterState state, ModelState model) {

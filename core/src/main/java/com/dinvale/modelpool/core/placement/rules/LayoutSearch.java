@@ -7,10 +7,12 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLO
 import com.dinvale.modelpool.core.placement.rules.TrialLayout.Capacity;
 import com.dinvale.modelpool.core.placement.rules.TrialLayout.Entry;
 import com.dinvale.modelpool.core.placement.rules.TrialLayout.Node;
+import com.dinvale.modelpool.core.placement.rules.TrialLayout.Step;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,11 +21,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * the method returns false, the layout is as it was.
  */
 final class LayoutSearch {
+    /** Adding up this many entries takes about as long as one visit. */
+    private static final int ENTRIES_PER_VISIT = 16;
+
+    /** The victims of preemption are sorted again after one step for each this many workers. */
+    private static final int NODES_PER_UNSORTED_STEP = 32;
+
     enum Mode {
         /** A replica that moves may be split into several. */
         REPAIR,
@@ -99,6 +108,12 @@ final class LayoutSearch {
     private final TrialLayout layout;
     private final Mode mode;
     private final Map<Reserve, List<Node>> destinationsByReserve = new HashMap<>();
+    /** The workers that this search has changed at some time, and that may therefore have more capacity than is cached. */
+    private final Set<Node> changedNodes = new LinkedHashSet<>();
+
+    private List<Node> sources = List.of();
+    private int sourcesStepCount;
+
     private final Comparator<Entry> leastValuableFirst;
     private int remainingVisitCount = REPACKING.visitsPerSearch();
     private int committedStepCount;
@@ -170,6 +185,8 @@ final class LayoutSearch {
                     && growth.computeCapacity(List.of()).spareSlots() >= growth.maxSlots() - SLOT_TOLERANCE) {
                 applyGrowth(growth, () -> true);
                 missing = computeShortfall(goal);
+            } else {
+                remainingVisitCount--;
             }
         }
         while (!computeShortfall(goal).isCovered() && deepenSearch(depth -> growOnce(goal, depth, () -> true))) {}
@@ -238,15 +255,19 @@ final class LayoutSearch {
     /** Tries the model's own workers, those with the fewest slots first, and then {@code nodes}. */
     private boolean visitNodes(Goal goal, List<Node> nodes, Predicate<Growth> visitor) {
         Shortfall missing = computeShortfall(goal);
-        Set<Node> ordered = new LinkedHashSet<>();
-        if (missing.replicaCount() <= 0) {
-            layout.listBySlots(goal.reserve()).forEach(entry -> ordered.add(entry.node));
-        }
-        ordered.addAll(nodes);
-        remainingVisitCount -= 1 + ordered.size();
-        for (Node node : ordered) {
+        remainingVisitCount -= 1 + layout.getEntries(goal.reserve()).size() / ENTRIES_PER_VISIT;
+        Predicate<Node> visit = node -> {
             Growth growth = findGrowth(goal, missing, node);
-            if (growth != null && visitor.test(growth)) {
+            return growth != null && visitor.test(growth);
+        };
+        for (Entry entry : missing.replicaCount() <= 0 ? layout.listBySlots(goal.reserve()) : List.<Entry>of()) {
+            if (remainingVisitCount-- > 0 && visit.test(entry.node)) {
+                return true;
+            }
+        }
+        // The visitor may append to the list.
+        for (int index = 0; index < nodes.size() && remainingVisitCount-- > 0; index++) {
+            if (nodes.get(index).findEntry(goal.reserve()) == null && visit.test(nodes.get(index))) {
                 return true;
             }
         }
@@ -255,34 +276,47 @@ final class LayoutSearch {
 
     /** Returns the workers that may have free capacity: first those with the slots, and of those, with a replica to pin. */
     private List<Node> listDestinations(Reserve reserve) {
-        List<Node> changed =
-                layout.getSteps().stream().map(step -> step.entry().node).toList();
-        List<Node> free = destinationsByReserve.computeIfAbsent(reserve, _ -> {
+        return destinationsByReserve.computeIfAbsent(reserve, _ -> {
             remainingVisitCount -= layout.getNodes().size();
             double evenSlots = reserve.slots() / Math.max(1, reserve.replicaCount());
-            Stream<Node> fitting = layout.getNodes().stream()
-                    .filter(node -> node.computeCapacity(reserve, List.of()).fitsReplica())
-                    .sorted(Comparator.comparing((Node node) ->
-                                    node.computeCapacity(reserve, List.of()).spareSlots() < evenSlots)
-                            .thenComparing(node -> !node.occupancy.hasReplica(
-                                    replica -> replica.getModel().getName().equals(reserve.name()))));
-            return Stream.concat(fitting, changed.stream()).toList();
+            Map<Integer, List<Node>> nodesByRank = new TreeMap<>();
+            for (Node node : layout.getNodes()) {
+                Capacity capacity = node.computeCapacity(reserve, List.of());
+                if (capacity.fitsReplica() || changedNodes.contains(node)) {
+                    boolean loaded = node.occupancy.hasReplica(
+                            replica -> replica.getModel().getName().equals(reserve.name()));
+                    nodesByRank
+                            .computeIfAbsent(
+                                    (capacity.spareSlots() < evenSlots ? 2 : 0) + (loaded ? 0 : 1),
+                                    _ -> new ArrayList<>())
+                            .add(node);
+                }
+            }
+            return nodesByRank.values().stream().flatMap(List::stream).collect(Collectors.toCollection(ArrayList::new));
         });
-        return Stream.concat(free.stream(), changed.stream()).toList();
     }
 
     /** Returns the workers on which to free capacity. Preemption begins where it costs least. */
     private List<Node> listSources(Reserve reserve) {
-        return mode != Mode.PREEMPT
-                ? layout.getNodes()
-                : layout.getNodes().stream()
-                        .filter(node -> !node.entries.isEmpty())
-                        .map(node -> Collections.min(node.entries, leastValuableFirst))
-                        .sorted(leastValuableFirst.thenComparingDouble(entry -> -entry.node
-                                .computeCapacity(reserve, List.of(entry))
-                                .spareSlots()))
-                        .map(entry -> entry.node)
-                        .toList();
+        record Victim(Entry entry, double freedSlots) {}
+        if (mode != Mode.PREEMPT) {
+            return layout.getNodes();
+        }
+        if (sources.isEmpty() || committedStepCount - sourcesStepCount > sources.size() / NODES_PER_UNSORTED_STEP) {
+            sourcesStepCount = committedStepCount;
+            remainingVisitCount -= layout.getNodes().size();
+            sources = layout.getNodes().stream()
+                    .filter(node -> !node.entries.isEmpty())
+                    .map(node -> Collections.min(node.entries, leastValuableFirst))
+                    .map(entry -> new Victim(
+                            entry,
+                            entry.node.computeCapacity(reserve, List.of(entry)).spareSlots()))
+                    .sorted(Comparator.comparing(Victim::entry, leastValuableFirst)
+                            .thenComparingDouble(victim -> -victim.freedSlots()))
+                    .map(victim -> victim.entry().node)
+                    .toList();
+        }
+        return sources;
     }
 
     private List<Entry> listMovable(Growth growth) {
@@ -429,6 +463,15 @@ final class LayoutSearch {
     private boolean tryChange(Runnable change, BooleanSupplier next) {
         int stepCount = layout.getSteps().size();
         change.run();
+        for (Step step : layout.getSteps().subList(stepCount, layout.getSteps().size())) {
+            Node node = step.entry().node;
+            if (changedNodes.add(node)) {
+                remainingVisitCount -= destinationsByReserve.size();
+                destinationsByReserve.values().stream()
+                        .filter(nodes -> !nodes.contains(node))
+                        .forEach(nodes -> nodes.add(node));
+            }
+        }
         if (next.getAsBoolean()) {
             return true;
         }

@@ -36,6 +36,9 @@ public final class Repacker {
     private long failedFingerprint;
 
     private long searchNanos;
+    /** The next search waits this long, so that searches leave the leader at least half of its time. */
+    private long searchDurationNanos;
+
     private int partialSearchCount;
     private boolean idle = true;
 
@@ -70,6 +73,9 @@ public final class Repacker {
                                 > 0)) {
             return;
         }
+        if (searchDurationNanos > 0 && state.getNanos() - searchNanos < searchDurationNanos) {
+            return;
+        }
         List<Reserve> reserves = blocked.stream().map(Reserve::of).toList();
         List<WorkerState> workers = state.getOccupancies().stream()
                 .map(Occupancy::getWorker)
@@ -99,6 +105,7 @@ public final class Repacker {
         if (blocked.isEmpty() && unbalanced.isEmpty()) {
             return List.of();
         }
+        long beginNanos = state.getNanos();
         long fingerprint = computeFingerprint(blocked, unbalanced);
         if (fingerprint == failedFingerprint && state.getNanos() - searchNanos < REPACKING.retryNanos()) {
             return List.of();
@@ -109,6 +116,7 @@ public final class Repacker {
         }
         failedFingerprint = steps.isEmpty() ? fingerprint : 0;
         searchNanos = state.getNanos();
+        searchDurationNanos = searchNanos - beginNanos;
         return steps;
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Ranks the workers for one request, and collects the actions that place its replicas on the cheapest ones. */
@@ -57,11 +58,16 @@ final class WorkerSearch {
 
     /** At most {@code loadLimit} of the replicas are loads; the others exist, and are raised to the requested class. */
     WorkerSearch(ClusterState state, ReplicaRequest request, int loadLimit) {
+        this(state, request, loadLimit, _ -> true);
+    }
+
+    /** Considers only the workers that pass {@code eligible}. */
+    WorkerSearch(ClusterState state, ReplicaRequest request, int loadLimit, Predicate<WorkerState> eligible) {
         this.state = state;
         this.request = request;
         model = request.model();
         victims = new VictimSelector(state, request);
-        scorer = new CandidateScorer(state, request, victims);
+        scorer = new CandidateScorer(state, request, victims, eligible);
         suppliedSlots = model.getSlots().getSuppliedSlots();
         remainingLoadCount = loadLimit;
         remainingRoundCount = state.getRemainingLoadCount();

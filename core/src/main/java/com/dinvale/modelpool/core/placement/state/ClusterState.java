@@ -34,6 +34,7 @@ public final class ClusterState {
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private List<ModelState> models = List.of();
     private @Nullable ModelState largestModel;
+    private Set<String> isolatedGateways = Set.of();
     private long changedNanos;
     private long meanStartNanos;
     private Round round = Round.NONE;
@@ -175,6 +176,15 @@ public final class ClusterState {
     /** Returns how many more loads this round may plan; 0 once its time is spent. */
     public int getRemainingLoadCount() {
         return remainingLoadCount;
+    }
+
+    /** Returns whether the gateway is cut off from most workers. Its clients then fail over, so nothing is loaded for it. */
+    public boolean isGatewayIsolated(String gatewayId) {
+        return isolatedGateways.contains(gatewayId);
+    }
+
+    void setIsolatedGateways(Set<String> gatewayIds) {
+        isolatedGateways = gatewayIds;
     }
 
     void startRound() {

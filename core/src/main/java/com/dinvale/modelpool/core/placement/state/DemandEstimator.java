@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SEC
 
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class DemandEstimator {
     private final DecayingRate estimate = new DecayingRate(DEMAND.meanSeconds());
 
     private final DecayingRate popularity = new DecayingRate(DEMAND.popularitySeconds());
+    private final Map<String, Long> requestNanosByGateway = new HashMap<>();
     private boolean requested;
     private long lastRequestNanos;
 
@@ -65,6 +67,12 @@ public final class DemandEstimator {
         return !wasRequestedWithin(DEMAND.idleNanos(), nowNanos);
     }
 
+    /** Returns whether the model is not idle at that gateway. */
+    public boolean isRequestedAt(String gatewayId, long nowNanos) {
+        Long nanos = requestNanosByGateway.get(gatewayId);
+        return nanos != null && nowNanos - nanos < DEMAND.idleNanos();
+    }
+
     void recordDemand(String gatewayId, ModelDemand demand, long intervalNanos, long nowNanos) {
         windowsByGateway
                 .computeIfAbsent(gatewayId, _ -> new GatewayWindow())
@@ -74,6 +82,7 @@ public final class DemandEstimator {
         rates.forEach((rate, value) -> value.addCount(rate.getCount(demand), nowNanos));
         if (demand.getOfferedCount() > 0 || demand.getWaitingCount() > 0) {
             requested = true;
+            requestNanosByGateway.put(gatewayId, nowNanos);
             lastRequestNanos = nowNanos;
         }
     }
@@ -84,6 +93,7 @@ public final class DemandEstimator {
             return 0;
         }
         windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos > DEMAND.windowExpiryNanos());
+        requestNanosByGateway.values().removeIf(nanos -> nowNanos - nanos >= DEMAND.idleNanos());
         double recent = 0;
         for (GatewayWindow window : windowsByGateway.values()) {
             recent += window.sustainedRate;

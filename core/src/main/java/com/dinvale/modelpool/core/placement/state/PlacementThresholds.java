@@ -51,7 +51,7 @@ public final class PlacementThresholds {
             /* deferralRoundCount= */ 64);
     public static final Repacking REPACKING = new Repacking(
             /* maxChainLength= */ 3,
-            /* visitsPerSearch= */ 100_000,
+            /* visitsPerSearch= */ 40_000,
             /* maxOpenSteps= */ 48,
             /* retryNanos= */ 5 * SECOND);
 

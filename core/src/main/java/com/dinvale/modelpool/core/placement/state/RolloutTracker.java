@@ -57,6 +57,11 @@ public final class RolloutTracker {
                         || (!gateway.getQuotaSuspended() && !messageNanosByGateway.containsKey(gateway.getId())));
     }
 
+    /** Returns the result of the last {@link #checkGateways}. */
+    public boolean hasUnreportedGateway() {
+        return unreported;
+    }
+
     /** Takes the committed records, which belong to the policy that the state has. */
     public void applyLedger(RolloutLedger next) {
         RolloutLedger previous = ledger;

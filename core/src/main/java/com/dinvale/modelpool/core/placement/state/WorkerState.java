@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ public final class WorkerState {
     /** When each gateway last reported that it has no link to the worker. */
     private final Map<String, Long> missingLinkNanosByGateway = new HashMap<>();
 
+    /** When the unbroken series of those reports began. */
+    private final Map<String, Long> missingSinceNanosByGateway = new HashMap<>();
+
+    private List<String> cutOffGateways = List.of();
     /** The position in the cluster state's list of workers. */
     private int index;
 
@@ -99,6 +104,15 @@ public final class WorkerState {
     /** Returns whether most gateways have no link to the worker. */
     public boolean isLinkMissing() {
         return linkMissing;
+    }
+
+    public boolean isReachableFrom(String gatewayId) {
+        return !missingLinkNanosByGateway.containsKey(gatewayId);
+    }
+
+    /** Returns the gateways that have had no link to the worker for as long as a lost worker is silent. */
+    public List<String> getCutOffGateways() {
+        return cutOffGateways;
     }
 
     /** Returns whether no report reflects the last assignment yet. */
@@ -204,6 +218,7 @@ public final class WorkerState {
 
     void recordMissingLink(String gatewayId, long nowNanos) {
         missingLinkNanosByGateway.put(gatewayId, nowNanos);
+        missingSinceNanosByGateway.putIfAbsent(gatewayId, nowNanos);
     }
 
     /**
@@ -217,6 +232,11 @@ public final class WorkerState {
         }
         if (!missingLinkNanosByGateway.isEmpty()) {
             missingLinkNanosByGateway.values().removeIf(nanos -> nowNanos - nanos >= LIVENESS.suspectNanos());
+            missingSinceNanosByGateway.keySet().retainAll(missingLinkNanosByGateway.keySet());
+            cutOffGateways = missingSinceNanosByGateway.entrySet().stream()
+                    .filter(entry -> nowNanos - entry.getValue() >= LIVENESS.lostNanos())
+                    .map(Map.Entry::getKey)
+                    .toList();
         }
         linkMissing = missingLinkNanosByGateway.size() > gatewayCount / 2;
     }

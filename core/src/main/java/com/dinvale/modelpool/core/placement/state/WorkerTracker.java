@@ -18,7 +18,9 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link ClusterState} in line with the workers' sessions, heartbeats and reports. */
@@ -139,12 +141,21 @@ public final class WorkerTracker {
         long livenessNanos = livenessClock.getNanos();
         int gatewayCount = state.getPolicy().getPolicy().getGatewaysCount();
         int missingLinkBalance = 0;
+        int liveCount = 0;
+        Map<String, Integer> cutOffCounts = new HashMap<>();
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             worker.updateSilence(gatewayCount, livenessNanos);
             missingLinkBalance += !worker.hasRecentMessage() ? 0 : worker.isLinkMissing() ? 1 : -1;
+            if (worker.hasRecentMessage()) {
+                liveCount++;
+                worker.getCutOffGateways().forEach(id -> cutOffCounts.merge(id, 1, Integer::sum));
+            }
         }
         gatewaysImpaired = missingLinkBalance > 0;
+        int halfCount = liveCount / 2;
+        cutOffCounts.values().removeIf(count -> count <= halfCount);
+        state.setIsolatedGateways(cutOffCounts.keySet());
         for (Occupancy occupancy : state.getOccupancies()) {
             WorkerState worker = occupancy.getWorker();
             String cause = worker.isLost() ? null : worker.findLossCause(gatewaysImpaired, livenessNanos);

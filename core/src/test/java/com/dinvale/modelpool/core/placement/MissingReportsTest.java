@@ -1,0 +1,76 @@
+package com.dinvale.modelpool.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a leader does while it has not heard from some gateways or workers. */
+class MissingReportsTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final SimulatedPool pool = new SimulatedPool(1);
+
+    @Test
+    void silenceOfTheGatewaysIsNotTakenForALackOfDemand() {
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 1000, 1));
+        pool.updatePolicy(policy -> policy.addGatewaysBuilder().setId("gateway-0"));
+        pool.addModels(
+                pool.createModel("busy", Priority.STANDARD, 100, 100, 0, 0),
+                pool.createModel("idle", Priority.STANDARD, 500, 100, 0, 0).setStandbyReplicas(2));
+        pool.ratesByModel.put("busy", 45.0);
+        pool.advanceSeconds(15);
+        pool.demandReported = false;
+        pool.advanceSeconds(30);
+        assertThat(pool.listReady("busy")).hasSize(3);
+
+        pool.ratesByModel.clear();
+        pool.demandReported = true;
+        pool.advanceSeconds(15);
+        assertThat(pool.listReady("idle")).hasSize(2);
+    }
+
+    private void startLargePool() {
+        pool.addWorkers(200, SimulatedPool.createSpec(2, 3072, 3));
+        pool.addModels(
+                pool.createModel("critical", Priority.CRITICAL, 512, 30, 80, 80),
+                pool.createModel("single", Priority.CRITICAL, 512, 30, 1, 1));
+        pool.waitUntilSettled();
+        pool.loadCount = 0;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "60, false"})
+    void recentChangeOfThePreviousLeaderDoesNotWaitForJoiningWorkers(long ageSeconds, boolean planned) {
+        startLargePool();
+        pool.updateModel("critical", model -> model.setReserveReplicas(90));
+        pool.replaceLeader(10);
+        pool.planner.setInheritedChangeAge(ageSeconds * SECOND);
+        pool.advanceSeconds(4);
+        assertThat(pool.loadCount > 0).isEqualTo(planned);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-new-leader-waits-for-workers.md", message = "the replacement of a lost replica")
+    void lostReplicaIsReplacedWhileWorkersAreJoining() {
+        startLargePool();
+        pool.replaceLeader(10);
+        pool.listHolders("single").getFirst().kill();
+        pool.advanceSeconds(5);
+        assertThat(pool.describeModel("single").replicas().loading())
+                .as("the replacement of a lost replica")
+                .isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-new-leader-waits-for-workers.md", message = "loads for live workers that join late")
+    void lateWorkersCauseNoLoad() {
+        startLargePool();
+        pool.replaceLeader(4);
+        pool.advanceSeconds(10);
+        assertThat(pool.loadCount).as("loads for live workers that join late").isZero();
+    }
+}
