@@ -109,6 +109,8 @@ class ControllerEpochTest {
             eraseControllers(fixture);
             cluster.runCommand("snapshot", "restore", "--force").requireSuccess();
             fixture.assertValueEverywhere(20);
+            assertThat(cluster.runCommand("snapshot", "restore", backup).errors())
+                    .contains("needs reapprove");
         }
     }
 
@@ -213,6 +215,23 @@ class ControllerEpochTest {
             fixture.startNodes(others);
             TestCluster.waitUntil(
                     "the current value", () -> ControllerFixture.parseValue(fixture.readPool(first)) == 2);
+
+            // While the others are down, only the gateway's disk shows the later epoch.
+            fixture.getProcesses(first).killNode(first);
+            fixture.getProcesses(first).waitForExit(first);
+            fixture.killNodes(others);
+            fixture.killNodes(List.of("gateway-0", "worker-0"));
+            ControllerFixture.replaceDirectory(directory.resolve("old"), fixture.getDataDirectory(first));
+            fixture.startNodes(List.of("gateway-0"));
+            fixture.startWithOption(first, "--peers", peers.split(",", -1)[0]);
+            TestCluster.waitUntil(
+                    "the old disk to stop leading",
+                    () -> fixture.getClient(first)
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("gateway-0 has"));
+            fixture.startNodes(others);
+            assertThat(ControllerFixture.parseValue(fixture.readPool(first))).isEqualTo(2);
         }
     }
 
