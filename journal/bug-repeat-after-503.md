@@ -12,5 +12,8 @@ is still in effect. Accepting every stale revision whose models equal the pool's
 value from one revision would both succeed. The replies hold secrets, so they are not replicated; after a change of leader
 the repetition still gets 409 or 412, which say what to do, and nothing is lost.
 
+The first version compared the bodies' bytes. Its test passed and the command still failed, because each run of the command
+orders the JSON fields differently; credentials are compared as parsed JSON.
+
 **Test:** `AcknowledgementTest.everyChangeWaitsForTheGatewaysAndCanBeRepeated`. `UnconfirmedChangesTest` shows the remainder,
 and is expected to fail.

@@ -21,7 +21,8 @@ public final class CredentialRoutes {
 
     private final StateWriter writer;
     private final StoreAccessRoutes storeRoutes;
-    private final UnconfirmedChanges unconfirmed;
+    private final UnconfirmedChanges unconfirmedTokens;
+    private final UnconfirmedChanges unconfirmedKeys;
 
     record TokenView(String name, String role) {}
 
@@ -30,7 +31,8 @@ public final class CredentialRoutes {
     public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
         this.storeRoutes = storeRoutes;
         this.writer = writer;
-        unconfirmed = new UnconfirmedChanges(writer);
+        unconfirmedTokens = new UnconfirmedChanges(writer, AdminRequest::parseBody);
+        unconfirmedKeys = new UnconfirmedChanges(writer, AdminRequest::parseBody);
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -42,7 +44,8 @@ public final class CredentialRoutes {
                         writer.getState().message().getAdminTokensList().stream()
                                 .map(token -> new TokenView(token.getName(), token.getMayChange() ? "change" : "view"))
                                 .toList())));
-        routes.addRoute("POST", "/v1/tokens", request -> unconfirmed.runChange(request, () -> createToken(request)));
+        routes.addRoute(
+                "POST", "/v1/tokens", request -> unconfirmedTokens.runChange(request, () -> createToken(request)));
         routes.addRoute("DELETE", "/v1/tokens/{name}", this::revokeToken);
         routes.addRoute(
                 "GET",
@@ -52,7 +55,7 @@ public final class CredentialRoutes {
                         writer.getState().policy().getPolicy().getClientKeysList().stream()
                                 .map(key -> new KeyView(key.getName(), List.copyOf(key.getModelsList())))
                                 .toList())));
-        routes.addRoute("POST", "/v1/keys", request -> unconfirmed.runChange(request, () -> createKey(request)));
+        routes.addRoute("POST", "/v1/keys", request -> unconfirmedKeys.runChange(request, () -> createKey(request)));
         routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
     }
 

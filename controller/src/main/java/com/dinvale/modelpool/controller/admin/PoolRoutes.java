@@ -66,7 +66,7 @@ public final class PoolRoutes {
         this.memberPoller = memberPoller;
         this.loop = loop;
         this.executor = executor;
-        unconfirmed = new UnconfirmedChanges(writer);
+        unconfirmed = new UnconfirmedChanges(writer, UnconfirmedChanges::hashBody);
         termStartNanos = loop.getNanos();
     }
 

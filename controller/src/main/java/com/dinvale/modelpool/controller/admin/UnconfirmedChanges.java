@@ -1,12 +1,15 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -19,12 +22,17 @@ final class UnconfirmedChanges {
     private static final int MAX_COUNT = 64;
 
     private final StateWriter writer;
-    private final SequencedMap<AdminRequest, Change> changesByRequest = new LinkedHashMap<>();
+    private final Function<AdminRequest, Object> bodyIdentity;
+    private final SequencedMap<Key, Change> changesByRequest = new LinkedHashMap<>();
 
     /** A committed change. {@code inEffect} tests that no later change has replaced it. */
     record Change(long revision, Object reply, Predicate<ReplicatedState> inEffect) {}
 
-    UnconfirmedChanges(StateWriter writer) {
+    private record Key(Author author, Map<String, String> parameters, String ifMatch, Object body) {}
+
+    /** {@code bodyIdentity} returns equal values for requests whose bodies count as the same. */
+    UnconfirmedChanges(StateWriter writer, Function<AdminRequest, Object> bodyIdentity) {
+        this.bodyIdentity = bodyIdentity;
         this.writer = writer;
     }
 
@@ -48,11 +56,14 @@ final class UnconfirmedChanges {
                 .thenApply(_ -> change.reply()));
     }
 
-    /** Returns {@code request} with the hash of its body in place of the body. */
-    private static AdminRequest createKey(AdminRequest request) {
+    private Key createKey(AdminRequest request) {
+        return new Key(request.author(), request.parameters(), request.ifMatch(), bodyIdentity.apply(request));
+    }
+
+    /** Identifies a body that is too large to keep. */
+    static ByteBuffer hashBody(AdminRequest request) {
         MessageDigest hash = Digests.createSha256();
         hash.update(request.body().duplicate());
-        return new AdminRequest(
-                request.author(), request.parameters(), request.ifMatch(), ByteBuffer.wrap(hash.digest()));
+        return ByteBuffer.wrap(hash.digest());
     }
 }

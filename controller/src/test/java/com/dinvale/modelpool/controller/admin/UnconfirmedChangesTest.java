@@ -23,12 +23,20 @@ class UnconfirmedChangesTest implements StateWriter {
             ReplicatedState.parseState(ReplicatedState.createInitial("cluster", HistoryEntry.getDefaultInstance()));
     private RouteTable routes;
     private boolean confirmed;
+    private String body = "{\"name\":\"billing\",\"models\":[\"*\"]}";
 
     @BeforeEach
     void createKeyWithoutConfirmation() {
         beginTerm();
         assertThat(sendRequest("POST", "/v1/keys")).isCompletedExceptionally();
         confirmed = true;
+    }
+
+    @Test
+    void repetitionMayOrderItsFieldsDifferently() {
+        body = "{\"models\":[\"*\"], \"name\":\"billing\"}";
+
+        assertRepetitionGivesTheSecret();
     }
 
     @Test
@@ -60,12 +68,7 @@ class UnconfirmedChangesTest implements StateWriter {
 
     private CompletableFuture<?> sendRequest(String method, String path) {
         RouteTable.Match match = routes.findRoute(method, new QueryStringDecoder(path));
-        return match.handler()
-                .handleRequest(new AdminRequest(
-                        Author.ROOT,
-                        match.parameters(),
-                        "",
-                        UTF_8.encode("{\"name\":\"billing\",\"models\":[\"*\"]}")));
+        return match.handler().handleRequest(new AdminRequest(Author.ROOT, match.parameters(), "", UTF_8.encode(body)));
     }
 
     @Override
