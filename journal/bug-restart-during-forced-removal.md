@@ -8,4 +8,6 @@
 
 **Cost.** A gateway that has itself restarted since the declaration disputes it too, and the operator must repeat the command. The gateways must really be stopped when they are declared: no protocol can tell a partitioned majority from a dead one.
 
+**Still open.** If the last gateway that could dispute is itself removed by force while the restarted ones run behind a partition, they are not waited for. 2 of 200,000 seeds did that, in a cleanup step that skipped the operator's check; that step has the check since. `forcedRemovalOfTheLastWitnessWaitsForGatewaysThatHaveRestarted` is expected to fail.
+
 **Tests.** `GatewayMembershipTest.gatewaysThatRestartDuringTheirForcedRemovalAreWaitedFor`. The simulator restarts gateways right after their declaration.

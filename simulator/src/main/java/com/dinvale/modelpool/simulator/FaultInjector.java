@@ -145,7 +145,12 @@ final class FaultInjector {
                 .map(state -> state.member().getId())
                 .filter(id -> !world.gateways.contains(world.gatewaysById.get(id)))
                 .toList();
-        ids.forEach(leader::forceRemoval);
+        // As in forceRemoval, the operator does not act while a gateway that the leader takes for stopped runs.
+        if (leader.listGateways().stream()
+                .noneMatch(state ->
+                        state.isRemovable() && !ids.contains(state.member().getId()))) {
+            ids.forEach(leader::forceRemoval);
+        }
         return ids.isEmpty();
     }
 

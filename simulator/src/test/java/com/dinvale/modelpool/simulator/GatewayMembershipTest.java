@@ -3,6 +3,7 @@ package com.dinvale.modelpool.simulator;
 import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
 import static com.dinvale.modelpool.simulator.Environment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.testing.ExpectedFailure;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways restart, leave and are replaced. The world checks after every event that none holds a lease below a fence. */
@@ -137,28 +139,77 @@ class GatewayMembershipTest {
         startPool(gatewayCount);
 
         for (GatewayNode replaced : List.copyOf(world.gateways)) {
-            replaced.terminateProcess();
-            world.time.advanceBy(500 * MILLISECOND);
-            assertThat(replaced.getProcess()).isNull();
+            terminateGateways(List.of(replaced));
             GatewayNode successor = world.addGateway();
             successor.startProcess();
             world.time.advanceBy(2 * SECOND);
             assertThat(successor.hasLease()).isTrue();
         }
 
-        assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
+        // One of two is removed only with its successor's registration, whose fence waits for a lease.
+        assertThat(revokeWithin(gatewayCount == 2 ? 3 * SECOND : 100 * MILLISECOND))
+                .isTrue();
     }
 
     @Test
     void gatewaysThatExitTogetherLeaveTheirSharesAndVotes() {
         startPool(5);
 
-        world.gateways.subList(1, 5).forEach(GatewayNode::terminateProcess);
+        world.gateways.subList(2, 5).forEach(GatewayNode::terminateProcess);
         world.time.advanceBy(500 * MILLISECOND);
 
-        assertThat(world.gateways).filteredOn(Node::isRunning).hasSize(1);
-        assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1);
+        assertThat(world.gateways).filteredOn(Node::isRunning).hasSize(2);
+        assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(0.5);
         assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, true", "2, 1, false", "3, 1, true", "3, 1, false", "4, 2, true"})
+    void restartBesideACrashKeepsChangesAndQuotas(int gatewayCount, int crashedCount, boolean crashesFirst) {
+        startPool(gatewayCount);
+        List<GatewayNode> crashed = world.gateways.subList(0, crashedCount);
+        List<GatewayNode> restarted = world.gateways.subList(crashedCount, gatewayCount);
+        if (crashesFirst) {
+            crashed.forEach(Node::killProcess);
+            world.time.advanceBy(3 * SECOND);
+        }
+
+        terminateGateways(restarted);
+        crashed.forEach(Node::killProcess);
+        restarted.forEach(Node::startProcess);
+        world.time.advanceBy(15 * SECOND);
+
+        assertThat(revokeWithin(5 * SECOND)).isTrue();
+        assertThat(restarted).allMatch(gateway -> gateway.getQuotas().getOwnShare() == 1.0 / restarted.size());
+    }
+
+    private void terminateGateways(List<GatewayNode> gateways) {
+        gateways.forEach(GatewayNode::terminateProcess);
+        long endNanos = world.getNanos() + 11 * SECOND;
+        while (gateways.stream().anyMatch(Node::isRunning)) {
+            assertThat(world.getNanos()).isLessThan(endNanos);
+            world.time.advanceBy(100 * MILLISECOND);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-restart-during-forced-removal.md", message = "holds a lease")
+    void forcedRemovalOfTheLastWitnessWaitsForGatewaysThatHaveRestarted() {
+        startPool(3);
+        List<GatewayNode> restarted = world.gateways.subList(1, 3);
+        changeBlocks(world.gateways, world.controllers, 1);
+        restarted.forEach(Node::killProcess);
+        world.time.advanceBy(6 * SECOND);
+        forceRemovals(restarted);
+        restarted.forEach(Node::startProcess);
+        world.time.advanceBy(3 * SECOND);
+        world.gateways.getFirst().killProcess();
+
+        assertThatCode(() -> {
+                    forceRemovals(world.gateways.subList(0, 1));
+                    revokeWithin(SECOND);
+                })
+                .doesNotThrowAnyException();
     }
 
     @Test

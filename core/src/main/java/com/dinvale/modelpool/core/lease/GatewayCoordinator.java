@@ -197,11 +197,22 @@ public final class GatewayCoordinator {
         if (callback != null
                 && (nowNanos >= leaveDeadlineNanos
                         || !(hasLeader || lease.isGrantValid(nowNanos))
+                        || isRetainedAsSecondMember()
                         || RevocationFence.listUnfencedMembers(getPolicy().getPolicy(), fencedRevision).stream()
                                 .noneMatch(member -> GatewayMembers.isSameGateway(member, self)))) {
             onLeft = null;
             callback.run();
         }
+    }
+
+    /** The leader does not shrink the set to one gateway at once, so this one waits only until its share has passed on. */
+    private boolean isRetainedAsSecondMember() {
+        Policy applied = getPolicy().getPolicy();
+        return applied.getGatewaysCount() == 2
+                && !RevocationFence.isGatewayChangePending(applied, fencedRevision)
+                && applied.getGatewaysList().stream()
+                        .allMatch(member ->
+                                member.getQuotaSuspended() == member.getId().equals(self.getId()));
     }
 
     public void close() {

@@ -140,7 +140,7 @@ final class GatewayRegistry {
                     : record != null && record.latest.getDraining()
                             ? THRESHOLDS.retentionNanos()
                             : THRESHOLDS.removalNanos();
-            if (silenceNanos < removalNanos && !(canFence && record != null && record.latest.getLeaving())) {
+            if (silenceNanos < removalNanos) {
                 members.put(
                         member.getId(),
                         member.toBuilder()
@@ -159,7 +159,32 @@ final class GatewayRegistry {
                                 .build());
             }
         });
-        return List.copyOf(members.values());
+        return canFence ? removeLeavingGateways(List.copyOf(members.values())) : List.copyOf(members.values());
+    }
+
+    /**
+     * A leaving gateway may only be restarting, and its return needs a fence by those that remain. So it stays a member if
+     * they could not fence, or are a single one, which may crash meanwhile.
+     */
+    private List<GatewayMember> removeLeavingGateways(List<GatewayMember> members) {
+        List<GatewayMember> leaving = members.stream()
+                .filter(member -> {
+                    GatewayRecord record = GatewayRecord.findRecord(records, member);
+                    return record != null && record.latest.getLeaving();
+                })
+                .toList();
+        if (leaving.size() == members.size()) {
+            return List.of();
+        }
+        List<GatewayMember> remaining = members;
+        for (GatewayMember member : leaving) {
+            List<GatewayMember> others =
+                    remaining.stream().filter(other -> !other.equals(member)).toList();
+            if (others.size() > 1 && canFence(others)) {
+                remaining = others;
+            }
+        }
+        return remaining;
     }
 
     /** A gateway without a vote or a share changes no quorum, so it need not wait for the pending change. It borrows quota. */
