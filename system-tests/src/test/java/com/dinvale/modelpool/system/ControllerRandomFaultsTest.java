@@ -169,6 +169,8 @@ class ControllerRandomFaultsTest {
         clients.waitForWrites(5);
         failPower(Map.of());
         clients.waitForWrites(5);
+        // The power failure has saved copies of those disks, whose fault must end too.
+        savedDisks.values().forEach(copies -> copies.forEach(copy -> blockedPaths.add(copy.resolve("space.probe"))));
         blockedPaths.forEach(path -> Directories.deleteDirectory(path.resolve("entry")));
     }
 
