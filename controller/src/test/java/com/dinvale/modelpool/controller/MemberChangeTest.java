@@ -47,7 +47,11 @@ class MemberChangeTest {
         group.createCluster(1, "original");
         String backup = group.getJson("original", "/v1/snapshot").toString();
         group.writeValue("original", 2);
-        group.createCluster(7, "other");
+        if (restoredCopy) {
+            group.startController("other");
+        } else {
+            group.createCluster(7, "other");
+        }
         assertSuccess(group.sendRequest(
                 "other", "POST", "/v1/snapshot/force?accept_lost_revocations", restoredCopy ? backup : ""));
 
