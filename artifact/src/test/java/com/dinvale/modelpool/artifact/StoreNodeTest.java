@@ -286,4 +286,18 @@ class StoreNodeTest {
 
         assertThat(fleet.client.listArtifacts()).as("the pushed artifact").hasSize(1);
     }
+
+    @Test
+    void restartNeedsNoDiskSpaceForRegistrations() throws IOException {
+        Path clusters = fleet.directory.resolve("store/v1/clusters");
+        fleet.stopStore();
+        Files.deleteIfExists(clusters);
+
+        fleet.startStore();
+
+        assertThat(clusters).doesNotExist();
+        assertThat(fleet.client.findDeletionConflict("first")).isPresent();
+        fleet.client.registerCluster("first");
+        assertThat(fleet.client.findDeletionConflict("first")).isEmpty();
+    }
 }

@@ -49,7 +49,7 @@ final class StoreDirectory implements Closeable {
     StoreDirectory(Path directory) throws IOException {
         artifacts = Files.createDirectories(directory.resolve(LAYOUT).resolve("sha256"));
         uploads = Files.createDirectories(artifacts.resolveSibling("uploads"));
-        clusters = Files.createDirectories(artifacts.resolveSibling("clusters"));
+        clusters = artifacts.resolveSibling("clusters");
         lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         if (lockFile.tryLock() == null) {
             lockFile.close();
@@ -85,12 +85,18 @@ final class StoreDirectory implements Closeable {
         if (!ModelSchema.NAME.matcher(id).matches()) {
             throw new InvalidInputException("id is '" + id + "'; expected " + ModelSchema.NAME_RULE);
         }
-        FileChannel.open(clusters.resolve(id), CREATE, WRITE).close();
+        // Created only here, so that a store with a full disk still starts.
+        FileChannel.open(Files.createDirectories(clusters).resolve(id), CREATE, WRITE)
+                .close();
         syncFile(clusters);
+        syncFile(clusters.resolveSibling("."));
     }
 
     /** Returns the file of each registered cluster, by id. */
     Map<String, String> listClusters() throws IOException {
+        if (Files.notExists(clusters)) {
+            return Map.of();
+        }
         try (Stream<Path> files = Files.list(clusters)) {
             return files.collect(Collectors.toMap(
                     file -> file.getFileName().toString(), file -> "the store's file " + file.toAbsolutePath()));
