@@ -189,4 +189,18 @@ class VersionRoutingTest {
                 .anyMatch(reply -> reply.status().equals("MODEL_FAILED"))
                 .noneMatch(reply -> reply.digest().equals("b") || reply.status().equals("NO_CAPACITY"));
     }
+
+    @Test
+    void abandonedCanaryStaysPinnedUntilTheReserveIsConfirmed() {
+        fixture.startModel(4, 1, 2, 0);
+        fixture.startRollout("b");
+        pool.advanceUntil(() -> pool.countReady(MODEL, "b") == 1);
+
+        fixture.findHolder(FIRST).kill();
+        fixture.startRollout("c");
+        pool.advanceSeconds(0.1);
+
+        assertThat(pool.countReady(MODEL, "b")).isEqualTo(1);
+        fixture.waitForPhase("complete");
+    }
 }

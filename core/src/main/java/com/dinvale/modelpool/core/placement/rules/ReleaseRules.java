@@ -48,12 +48,20 @@ public final class ReleaseRules {
                         replica -> !model.isHeldCanary()
                                 && !replica.isInService()
                                 && (!replica.isOnTrial() || state.mustMigrate(replica))
-                                && (!replica.isProtected() || state.isReserveSatisfied(model, Replica::isServing))
+                                && (!replica.isProtected()
+                                        || state.isReserveSatisfied(model, ReleaseRules::isConfirmed))
                                 && replica.getWorker().isAssignable())
                 .stream()
                 .<Action>map(
                         replica -> new Action.Evict(replica, Eviction.Cause.REPLACED, "its version is not in service"))
                 .toList();
+    }
+
+    /** A worker's reports are not applied while it has an assignment to confirm, so its replica may be gone. */
+    private static boolean isConfirmed(Replica replica) {
+        return replica.isServing()
+                && replica.getWorker().isAssignable()
+                && !replica.getWorker().isAwaitingReport();
     }
 
     /** After a change of priority, a reserve of the other kind is released and then planned again. */
