@@ -10,4 +10,5 @@ model.
 **Fix:** For a worker that is not live, the command waits for `vacated`: the reserves of its last report are whole elsewhere,
 and its busy models have a replica.
 
-**Test:** `RepackingTest.pausedWorkerIsVacatedOnlyOnceItsReplacementIsReady`.
+**Test:** `RepackingTest.pausedWorkerIsVacatedOnlyOnceItsReplacementIsReady`, and
+`PlacementTest.drainOfAPausedWorkerWaitsForTheReplacement`.

@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.launcher.ClusterSpec;
@@ -232,6 +233,35 @@ class PlacementTest {
                         .path("cordoned")
                         .asBoolean())
                 .isFalse();
+    }
+
+    @Test
+    void drainOfAPausedWorkerWaitsForTheReplacement() {
+        applyModel("paused", 1, cluster.pushModel("paused", 2, 6000));
+        waitUntilServing("paused");
+        String worker = cluster.findReadyWorkers("paused").getFirst();
+        cluster.getProcesses().pauseNode(worker);
+        try {
+            assertThat(cluster.runCommand("drain", worker).requireSuccess()).contains("is lost");
+            assertThat(cluster.findReadyWorkers("paused")).isNotEmpty().doesNotContain(worker);
+        } finally {
+            cluster.getProcesses().resumeNode(worker);
+            cluster.runCommand("uncordon", worker).requireSuccess();
+            TestCluster.waitUntil(
+                    "the return of " + worker,
+                    () -> cluster.getAdminClient()
+                            .getJson("/v1/workers/" + worker)
+                            .path("live")
+                            .asBoolean());
+        }
+    }
+
+    @Test
+    void reservesThatFitOnlyInTotalAreRefused() {
+        String digest = cluster.pushModel("large", 2, 0);
+        String models = formatModel("first", 2, digest) + formatModel("second", 2, digest);
+        assertThatThrownBy(() -> cluster.applyPool("models:\n" + models.replace("1MiB", "600MiB")))
+                .hasMessageContaining("can hold only 1");
     }
 
     @Test

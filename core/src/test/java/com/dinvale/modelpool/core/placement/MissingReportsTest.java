@@ -2,7 +2,10 @@ package com.dinvale.modelpool.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
+import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,29 @@ class MissingReportsTest {
         pool.demandReported = true;
         pool.advanceSeconds(15);
         assertThat(pool.listReady("idle")).hasSize(2);
+    }
+
+    @Test
+    void crashedReplicaDoesNotCountAsReadyWhileAnAssignmentIsUnderWay() {
+        pool.addWorkers(1, SimulatedPool.createSpec(2, 1000, 2));
+        pool.addModels(
+                pool.createModel("crashing", Priority.CRITICAL, 100, 10, 1, 1),
+                pool.createModel("removed", Priority.BULK, 100, 10, 0, 1));
+        pool.waitUntilSettled();
+        ReplicaFailure failure = ReplicaFailure.newBuilder()
+                .setModel("crashing")
+                .setDigest("crashing.0")
+                .setKind(ReplicaFailure.Kind.CRASHED)
+                .build();
+        pool.updatePolicy(policy -> policy.removeModels(1));
+        pool.planner
+                .getWorkers()
+                .applyMessage(
+                        "worker-0",
+                        NodeMessage.newBuilder()
+                                .setWorkerReport(WorkerReport.newBuilder().addFailures(failure))
+                                .build());
+        assertThat(pool.describeModel("crashing").reserve().readyReplicas()).isZero();
     }
 
     private void startLargePool() {

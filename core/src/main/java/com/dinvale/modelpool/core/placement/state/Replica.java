@@ -171,6 +171,11 @@ public final class Replica {
         exclusive = nextExclusive;
     }
 
+    /** It stays in the state until a report reflects the assignments under way, which may load it again. */
+    void markFailed() {
+        state = ReplicaState.FETCHING;
+    }
+
     void setRetiring(boolean next, long nowNanos) {
         retiringSinceNanos = retiring ? retiringSinceNanos : nowNanos;
         retiring = next;

@@ -241,6 +241,9 @@ public final class WorkerTracker {
         if (!replica.isReady() && !local) {
             model.getBackoffs().recordFailure(replica.getVersion(), LOADS.failureCount() - 1, nowNanos);
         }
+        if (replica.isReady() && failure.getKind() != ReplicaFailure.Kind.REJECTED) {
+            replica.markFailed();
+        }
     }
 
     private void reconcileReplicas(WorkerState worker) {
