@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their figures, and what failed. An entry describes the code
 of its time; within a row, later entries replace earlier ones where they differ.
 
+Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, the fix or the failed attempts, and its test. The
+[known issues](../README.md#known-issues) link to the open ones.
+
 | Subject | Entries |
 |---|---|
 | Front end | [front end](gateway-front-end.md), [containment](gateway-containment.md), [CPU time](gateway-cpu.md), [warm-up](gateway-warm-up.md), [isolation](gateway-isolation.md), [tracing](request-tracing.md) |
@@ -13,7 +16,7 @@ of its time; within a row, later entries replace earlier ones where they differ.
 | Workers | [CPU isolation](cpu-isolation.md), [footprint](model-process-footprint.md), [starts](start-permits.md), [surge CPU](surge-cpu.md), [fault stalls](fault-stalls.md), [preemption](preemption.md), [cancellation](cancellation.md), [memory](memory-limit.md) |
 | Runtimes | [ONNX](onnx-runtime.md), [programs](process-runtime.md), [real models](real-models.md) |
 | Artifacts | [transfer](artifact-transfer.md), [pacing](transfer-pacing.md), [leaves](swarm-leaves.md), [swarm throughput](swarm-throughput.md), [huge pages](huge-pages.md), [cold loads](cold-load-gains.md), [images](artifact-image.md) |
-| Placement | [prior art](prior-art.md), [packing](placement-packing.md), [demand](placement-demand.md), [long tail](placement-long-tail.md), [recovery](placement-recovery.md), [rollouts](placement-rollouts.md), [prefetching](prefetch.md), [load budget](load-budget.md), [structure](placement-structure.md) |
+| Placement | [prior art](prior-art.md), [packing](placement-packing.md), [demand](placement-demand.md), [long tail](placement-long-tail.md), [recovery](placement-recovery.md), [rollouts](placement-rollouts.md), [rollout records](rollout-records.md), [repacking](placement-repacking.md), [prefetching](prefetch.md), [load budget](load-budget.md), [structure](placement-structure.md) |
 | Control plane | [lease](approval-lease.md), [controller recovery](controller-recovery.md), [admin safety](admin-safety.md), [admin latency](admin-latency.md), [policy distribution](policy-distribution.md), [worker directory](worker-directory.md), [leader failover](leader-failover.md) |
 | Checks | [simulator](simulator.md), [independent check](independent-check.md), [controller faults](controller-random-faults.md), [power loss](power-loss.md), [soak](soak.md) |
 | Measurements | [harness](benchmark-harness.md), [baseline](baseline.md), [HAProxy](haproxy-comparison.md), [real machines](real-machines.md), [release 0.2.1](release-0.2.1.md), [release 0.3.0](release-0.3.0.md), [dense runs of 0.3](dense-release-0.3.md), [dense runs of 80825f6](dense-release-0.3-final.md) |
