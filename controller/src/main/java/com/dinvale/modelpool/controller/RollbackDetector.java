@@ -42,7 +42,8 @@ final class RollbackDetector {
     RollbackDetector(LeaderContext context, Runnable rollbackHandler) {
         this.context = context;
         this.rollbackHandler = rollbackHandler;
-        long timeoutNanos = context.getPolicy().getPolicy().getGatewaysCount() == 0
+        Policy policy = context.getPolicy().getPolicy();
+        long timeoutNanos = policy.getGatewaysCount() + policy.getPreviousGatewaysCount() == 0
                 ? 0
                 : SESSIONS.gatewayConnectTimeout().toNanos();
         context.getScheduler().schedule(timeoutNanos, () -> firstCheck.complete(null));
