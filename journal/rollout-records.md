@@ -33,7 +33,7 @@ never sees a new replica without the routing that limits it.
 
 ## Stored data without records
 
-`InitialRecord` takes the active version as proven if it alone has ready replicas, or if the history shows an undo. With no replica, a halted and a completed rollout look alike,
+`InitialRecord` takes the active version as proven if it alone has ready replicas, or if the history shows an undo or a return to an older digest. With no replica, a halted and a completed rollout look alike,
 so the previous version serves until the active one has passed a trial.
 
 ## Tests

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -84,14 +85,24 @@ public final class RolloutLedger {
         return Collections.unmodifiableCollection(recordsByModel.values());
     }
 
-    /** Returns whether the history shows the last change of the model's active digest, and that was an undo. */
+    /** Returns whether the history shows that the last change of the active digest was an undo, or went back to an older digest. */
     public boolean wasUndone(ModelPolicy model) {
+        if (model.getPreviousDigest().isEmpty()) {
+            return false;
+        }
         String prefix = "~ " + model.getName() + ": active_digest ";
-        return !model.getPreviousDigest().isEmpty()
-                && history.reversed().stream()
-                        .filter(entry -> entry.getChangesList().stream().anyMatch(line -> line.startsWith(prefix)))
-                        .limit(1)
-                        .anyMatch(entry -> isUndo(entry, model.getName()));
+        List<String> digests = new ArrayList<>();
+        boolean undo = false;
+        for (HistoryEntry entry : history) {
+            for (String line : entry.getChangesList()) {
+                if (line.startsWith(prefix)) {
+                    digests.addAll(List.of(line.substring(prefix.length()).split(" -> ", -1)));
+                    undo = isUndo(entry, model.getName());
+                }
+            }
+        }
+        int activeIndex = digests.indexOf(model.getActiveDigest());
+        return undo || (activeIndex >= 0 && activeIndex < digests.indexOf(model.getPreviousDigest()));
     }
 
     private static boolean isUndo(HistoryEntry entry, String modelName) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,5 +171,33 @@ class RolloutRecordTest {
 
         assertOnlyResultsOf("c", 10);
         assertThat(fixture.getRollout().phase()).isEqualTo("complete");
+    }
+
+    private void restartWithoutRecordsAfterAHaltAnd(String digest) {
+        fixture.startModel(4, 3, 2, 20);
+        pool.signaturesByDigest.put("b", RolloutFixture.createSignature("renamed", "y"));
+        finishRollout("b", "halted");
+        finishRollout(digest, "complete");
+        dropRecords();
+        fixture.restartCluster();
+    }
+
+    @Test
+    void haltedDigestThatWasTakenBackStaysOutWithoutRecords() {
+        restartWithoutRecordsAfterAHaltAnd(FIRST);
+
+        assertOnlyResultsOf(FIRST, 30);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "results of the halted digest")
+    void haltedDigestThatWasSupersededStaysOutWithoutRecords() {
+        restartWithoutRecordsAfterAHaltAnd("c");
+
+        assertThat(fixture.collectReplies(30).stream()
+                        .filter(reply -> reply.digest().equals("b"))
+                        .count())
+                .as("results of the halted digest")
+                .isZero();
     }
 }
