@@ -3,7 +3,7 @@ package com.dinvale.modelpool.simulator;
 import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
 import static com.dinvale.modelpool.simulator.Environment.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.testing.ExpectedFailure;
@@ -193,7 +193,7 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-restart-during-forced-removal.md", message = "holds a lease")
+    @ExpectedFailure(journal = "bug-restart-during-forced-removal.md", message = "violation after the last removal")
     void forcedRemovalOfTheLastWitnessWaitsForGatewaysThatHaveRestarted() {
         startPool(3);
         List<GatewayNode> restarted = world.gateways.subList(1, 3);
@@ -205,11 +205,15 @@ class GatewayMembershipTest {
         world.time.advanceBy(3 * SECOND);
         world.gateways.getFirst().killProcess();
 
-        assertThatCode(() -> {
-                    forceRemovals(world.gateways.subList(0, 1));
-                    revokeWithin(SECOND);
-                })
-                .doesNotThrowAnyException();
+        Throwable violation = catchThrowable(() -> {
+            forceRemovals(world.gateways.subList(0, 1));
+            revokeWithin(SECOND);
+        });
+
+        if (violation != null) {
+            assertThat(violation).hasMessageContaining("holds a lease");
+        }
+        assertThat(violation).as("violation after the last removal").isNull();
     }
 
     @Test
@@ -233,12 +237,16 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-changes-need-half-of-the-gateways.md", message = "acknowledged")
+    @ExpectedFailure(
+            journal = "bug-changes-need-half-of-the-gateways.md",
+            message = "acknowledgement without a majority")
     void changeIsAcknowledgedAfterMostGatewaysHaveCrashed() {
         startPool(3);
         world.gateways.subList(1, 3).forEach(Node::killProcess);
 
-        assertThat(revokeWithin(120 * SECOND)).as("acknowledged").isTrue();
+        assertThat(revokeWithin(120 * SECOND))
+                .as("acknowledgement without a majority")
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -82,6 +82,17 @@ class PoolChangeTest {
     }
 
     @Test
+    void changeOfAQuotaNeedsNoFence() {
+        applyModels(TRIAGE);
+        double rate = getTriage().getQuotaRate();
+
+        applyModels(TRIAGE.replace("rate: ", "rate: 1"));
+
+        assertThat(getTriage().getQuotaRate()).isGreaterThan(rate);
+        assertThat(state.message().getLastRevokingRevision()).isEqualTo(2);
+    }
+
+    @Test
     void staleFileCanNeitherDropAModelNorBringADigestBack() {
         applyModels(TRIAGE);
         assertThat(state.message().getLastRevokingRevision()).isEqualTo(2);
