@@ -86,14 +86,14 @@ class ControllerRecoveryTest {
         fixture.saveDisk(leader, directory.resolve("base"));
         writeNextValue();
         fixture.saveDisk(leader, directory.resolve("divergent"));
-        // The gateway would prove the rollback.
+        // The gateway would prove the rollback, so it loses its memory and its disk.
         fixture.killNodes(List.of("gateway-0"));
         fixture.killNodes(fixture.getIds());
         for (String id : fixture.getIds()) {
             ControllerFixture.replaceDirectory(directory.resolve("base"), fixture.getDataDirectory(id));
         }
         fixture.startNodes(fixture.getIds());
-        fixture.startNodes(List.of("gateway-0"));
+        fixture.cluster.getProcesses().startNode("gateway-0", true);
         writeNextValue();
         long revision = writeNextValue();
         fixture.assertValueEverywhere(lastValue);
