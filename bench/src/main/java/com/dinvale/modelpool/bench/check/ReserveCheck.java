@@ -11,15 +11,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P6. A pinned replica leaves a healthy worker only if its model keeps its warm set, or a critical reserve that is short
- * takes its capacity; no worker holds more than it has room for;
- * and a model that stays within its reserved slots is served, whatever the others do.
+ * P6. A pinned replica leaves a healthy worker only if its model keeps its warm set, or a critical reserve that fits
+ * nowhere else takes its capacity; no worker holds more than it has room for; and a model that stays within its reserved
+ * slots is served, whatever the others do.
  */
 final class ReserveCheck extends PromiseCheck {
     /** Random arrivals queue without bound near full utilization, so the reserve is checked up to this. */
@@ -81,23 +83,9 @@ final class ReserveCheck extends PromiseCheck {
                 // The replacement of a moved replica may be on a worker that failed or came back between the samples.
                 boolean warmSetKept = keptCounts[model] >= formerCounts[model]
                         || keptCounts[model] + Math.max(lostCounts[model], joinedCounts[model]) >= minimum;
-                boolean preempted = !isCritical(model)
-                        && Objects.requireNonNull(status.workers().get(id)).replicas().stream()
-                                .filter(other -> other.replicaClass().equals("pinned")
-                                        && !hasReadyReplica(
-                                                Objects.requireNonNull(
-                                                        before.workers().get(id)),
-                                                other.model()))
-                                .mapToInt(other -> workload.findModelIndex(other.model()))
-                                .anyMatch(other -> other >= 0
-                                        && isCritical(other)
-                                        && formerCounts[other]
-                                                < workload.getModels()
-                                                        .get(other)
-                                                        .group()
-                                                        .minReplicas());
+
                 if (!warmSetKept
-                        && !preempted
+                        && !isPreempted(model, id, before, status, healthy, formerCounts)
                         && !hasReadyReplica(
                                 Objects.requireNonNull(status.workers().get(id)), replica.model())
                         && policies.isApprovedByNewest(model, replica.digest(), toMicros)) {
@@ -114,6 +102,53 @@ final class ReserveCheck extends PromiseCheck {
                     >= Math.max(1, workload.getModels().get(model).group().minReplicas());
             (whole ? demand.wholeSeconds : demand.shortSeconds).set(fromSecond, toSecond);
         });
+    }
+
+    /** Returns whether {@code victim} had to leave worker {@code id} for a short critical reserve that no other worker could hold. */
+    private boolean isPreempted(
+            int victim, String id, StatusView before, StatusView status, Set<String> healthy, int[] formerCounts) {
+        List<Integer> pinned = listPinnedModels(status, id);
+        return !isCritical(victim)
+                && !hasRoom(pinned, victim)
+                && pinned.stream()
+                        .anyMatch(model -> isCritical(model)
+                                && formerCounts[model]
+                                        < workload.getModels()
+                                                .get(model)
+                                                .group()
+                                                .minReplicas()
+                                && !hasReadyReplica(
+                                        Objects.requireNonNull(before.workers().get(id)),
+                                        workload.getModels().get(model).name())
+                                && healthy.stream()
+                                        .map(other -> listPinnedModels(status, other))
+                                        .noneMatch(others -> !others.contains(model) && hasRoom(others, model)));
+    }
+
+    private List<Integer> listPinnedModels(StatusView status, String id) {
+        return Objects.requireNonNull(status.workers().get(id)).replicas().stream()
+                .filter(replica -> replica.replicaClass().equals("pinned")
+                        && !List.of("draining", "failed").contains(replica.state()))
+                .map(replica -> workload.findModelIndex(replica.model()))
+                .filter(model -> model >= 0)
+                .toList();
+    }
+
+    /** Returns whether a worker can hold a replica of {@code added} beside {@code pinned}, each with its part of its reserve's slots. */
+    private boolean hasRoom(List<Integer> pinned, int added) {
+        List<Model> models = Stream.concat(pinned.stream(), Stream.of(added))
+                .map(workload.getModels()::get)
+                .toList();
+        double slots = models.stream()
+                .map(Model::group)
+                .mapToDouble(group -> {
+                    double share = group.reserveSlots() / Math.max(1, group.minReplicas());
+                    return group.hasCriticalPriority() ? Math.ceil(share) : share;
+                })
+                .sum();
+        return models.size() <= workload.getScenario().pool().workerMaxModels()
+                && slots <= workload.getScenario().pool().workerSlots()
+                && models.stream().mapToLong(workload::computeMemoryBytes).sum() <= workload.computeWorkerMemoryBytes();
     }
 
     private boolean isCritical(int model) {

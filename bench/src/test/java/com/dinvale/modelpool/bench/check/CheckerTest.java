@@ -217,11 +217,29 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, ''", "false, P6"})
-    void pinnedReplicaGivesWayOnlyToACriticalReserveThatIsShort(boolean killed, String violated) {
-        List<ReplicaStatus> invoice = List.of(new ReplicaStatus("invoice-classifier", "invoice", "ready", "pinned"));
-        history.addStatus(1, 1, List.of(PINNED, PINNED, PINNED, PINNED, invoice));
-        history.addStatus(2, 1, List.of(killed ? List.of() : PINNED, PINNED, PINNED, PINNED, PINNED));
+    @CsvSource({"true, false, ready, ''", "false, false, ready, P6", "true, true, ready, P6", "true, false, failed, P6"
+    })
+    void pinnedReplicaGivesWayOnlyToACriticalReserveThatIsShort(
+            boolean killed, boolean emptyWorker, String state, String violated) {
+        List<ReplicaStatus> full = List.of(new ReplicaStatus("invoice-classifier", "invoice", "ready", "pinned"));
+        List<ReplicaStatus> preempted = List.of(new ReplicaStatus("receipt-triage", "old", state, "pinned"));
+        int workerCount = emptyWorker ? 6 : 5;
+        history.addStatus(
+                1,
+                1,
+                List.of(PINNED, PINNED, PINNED, PINNED, full, List.<ReplicaStatus>of())
+                        .subList(0, workerCount));
+        history.addStatus(
+                2,
+                1,
+                List.of(
+                                killed ? List.<ReplicaStatus>of() : PINNED,
+                                PINNED,
+                                PINNED,
+                                PINNED,
+                                preempted,
+                                List.<ReplicaStatus>of())
+                        .subList(0, workerCount));
         if (killed) {
             history.addFault(Action.KILL, NodeRole.WORKER, 0, 1.2, 1.8);
         }
