@@ -10,8 +10,8 @@
 
 Comparing cluster ids was rejected: a copy that was restored from a backup shares the id, and a restore after a mistaken `bootstrap` changes it. `ControllerState.log_id` is inherited by every epoch that continues a log. A restore without a log draws a new one, and counts as the same cluster only if its group shares a member's id and address. Reading the origin, rather than a field of the status, also covers peers of 0.3.0.
 
-A copied data directory has the same log id. Each status therefore lists the processes that answered the last poll, and a controller whose id the others reach elsewhere neither starts nor forces an epoch.
+A copied data directory has the same log id. Each status therefore lists the processes that answered the last poll, and a controller that the running members do not reach under its id neither starts nor forces an epoch.
 
-**Cost.** One transfer of the origin for each unknown group. A stranger in `--peers` blocks a restart of all members until it is removed. A copy of a controller that is down passes for that controller after a move.
+**Cost.** One transfer of the origin for each unknown group. A stranger in `--peers` blocks a restart of all members until it is removed. A restarted controller first waits for one poll by a running member.
 
-**Test.** `MemberChangeTest.laterEpochOfAnotherClusterIsNeverFollowed`, `copyOfADataDirectoryCannotForceAnEpochOnTheOriginal`.
+**Test.** `MemberChangeTest.laterEpochOfAnotherClusterIsNeverFollowed`, `copyOfADataDirectoryCannotForceAnEpochOnTheOriginal`, `copyOfAStoppedControllerNeitherJoinsNorSuspendsTheOriginal`.

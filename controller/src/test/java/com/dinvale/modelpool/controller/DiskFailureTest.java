@@ -1,7 +1,9 @@
 package com.dinvale.modelpool.controller;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +96,29 @@ class DiskFailureTest {
         group.startController("only");
 
         assertThat(group.readValue("only")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-stall-of-one-file.md", message = "acknowledgement beside a stalled file")
+    void leaderWithOneStalledFileIsReplaced() throws IOException, InterruptedException {
+        group.createCluster(1, "a", "b", "c");
+        String leaderId = group.findLeader("a");
+        String followerId = leaderId.equals("a") ? "b" : "a";
+        Path snapshot = group.findFile(leaderId, "sm").resolve("partial.tmp");
+        assertThat(new ProcessBuilder("mkfifo", snapshot.toString()).start().waitFor())
+                .isZero();
+
+        try {
+            LongStream.range(2, 2L * RAFT.entriesPerSnapshot())
+                    .forEach(value -> assertThat(CompletableFuture.supplyAsync(
+                                    () -> group.writeValue(followerId, value), Thread::startVirtualThread))
+                            .as("acknowledgement beside a stalled file, of value %d", value)
+                            .succeedsWithin(Duration.ofSeconds(20)));
+        } finally {
+            try (FileChannel _ = FileChannel.open(snapshot, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                Files.delete(snapshot);
+            }
+        }
     }
 
     /** Opening a FIFO blocks as a write to a stalled disk does. */

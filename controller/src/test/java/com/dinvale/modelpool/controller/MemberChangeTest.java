@@ -216,6 +216,22 @@ class MemberChangeTest {
         }
     }
 
+    @Test
+    void copyOfAStoppedControllerNeitherJoinsNorSuspendsTheOriginal(@TempDir Path copyDirectory) throws IOException {
+        group.createCluster(1, "a", "b", "c");
+        try (ControllerGroup copy = new ControllerGroup(copyDirectory)) {
+            group.stopControllers("a");
+            Files.move(group.getDataDirectory("a"), copy.getDataDirectory("a"));
+            copy.startController("a");
+
+            copy.waitForCause("a", "do not reach this process");
+            assertThat(copy.sendRequest("a", "POST", "/v1/snapshot/force", "").body())
+                    .contains("do not reach this process");
+
+            assertThat(group.writeValue("b", 2)).isLessThan(1L << ReplicatedState.EPOCH_SHIFT);
+        }
+    }
+
     private static void assertSuccess(HttpResponse<String> response) {
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     }

@@ -110,8 +110,9 @@ public final class EpochOperations {
     public GroupOrigin forceEpoch(
             long minimumEpoch, Set<String> expectedIds, StateSelector selector, HistoryEntry entry) {
         return awaitEpoch(supervisor.runExclusively(() -> {
-            Map<String, MemberStatus> before =
-                    pollUntil(RAFT.callTimeout(), statuses -> statuses.keySet().containsAll(expectedIds));
+            Map<String, MemberStatus> before = pollUntil(
+                    RAFT.callTimeout(),
+                    statuses -> statuses.keySet().containsAll(expectedIds) && supervisor.isReachedByMembers(statuses));
             checkRestoreTarget(before);
             MemberStatus newest = findNewestLog(before);
             boolean majorityRunning = newest != null && RecoveryRule.isMajorityRunning(newest.getGroup(), before);

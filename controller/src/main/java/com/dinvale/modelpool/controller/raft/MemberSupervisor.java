@@ -221,6 +221,23 @@ public final class MemberSupervisor implements AutoCloseable {
                         + identity.getId() + "; a copy of a cluster needs an empty --data-dir and its own --peers");
             }
         }
+        if (!isReachedByMembers(statuses)) {
+            throw new OperationFailedException("the running members do not reach this process as " + identity.getId()
+                    + "; if it has moved, update their --peers");
+        }
+    }
+
+    /** Returns false if running members poll this controller's id, and none of them has had an answer. */
+    boolean isReachedByMembers(Map<String, MemberStatus> statuses) {
+        List<MemberStatus> callers = statuses.values().stream()
+                .filter(status -> !status.getId().equals(identity.getId())
+                        && status.getIncarnation() != 0
+                        && status.getPhase() == MemberStatus.Phase.RUNNING
+                        && RecoveryRule.hasUsableStorage(status)
+                        && isMemberOf(status.getGroup()))
+                .toList();
+        return callers.isEmpty()
+                || callers.stream().anyMatch(status -> status.containsPeerIncarnations(identity.getId()));
     }
 
     private boolean isMemberOf(RaftGroupSpec group) {

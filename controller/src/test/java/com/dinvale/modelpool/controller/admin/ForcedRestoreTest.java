@@ -2,6 +2,7 @@ package com.dinvale.modelpool.controller.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.AdminToken;
@@ -14,9 +15,12 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
+import com.dinvale.modelpool.core.policy.RecentRevocations;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +127,22 @@ class ForcedRestoreTest {
         assertThatThrownBy(() -> change.checkPreconditions(
                         recovered.policy(), recovered.message().getRevocationsList()))
                 .hasMessageContainingAll("revoked-after", "needs reapprove");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-old-revocations-lost.md", message = "refusal of an old revoked digest")
+    void oldRevocationSurvivesARestoreWithoutAFile() {
+        for (int index = 0; index < RecentRevocations.MAX_COUNT; index++) {
+            newest = approveOnly(newest, "version-" + index);
+        }
+        ReplicatedState recovered = restoreWithoutFile();
+        PoolChange change =
+                new PoolChange(backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false);
+
+        assertThat(catchThrowable(() -> change.checkPreconditions(
+                        recovered.policy(), recovered.message().getRevocationsList())))
+                .as("refusal of an old revoked digest")
+                .isInstanceOf(ChangeRefusedException.class);
     }
 
     @Test
