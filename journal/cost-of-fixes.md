@@ -1,0 +1,22 @@
+# What the fixes after 0.3.0 cost
+
+`bin/modelpool bench month-end --compute wait --size-scale 1/256`, with 400 workers on a 32-core virtual machine (AMD EPYC), after
+`bin/modelpool train`. fb3a3fd and the later commit ran alternately, each with its own checker. A cell gives the three seeds.
+
+| | fb3a3fd | ea2f241 | fb3a3fd | ca79904 |
+|---|---|---|---|---|
+| Seeds | 11, 12, 13 | 11, 12, 13 | 11, 13, 14 | 11, 13, 14 |
+| 100 GiB of memory touched first | No | No | Yes | Yes |
+| Stolen cores | 0.3, 0, 0 | 0, 0, 12.9 | 2.7, 1.2, 0 | 0.1, 0, 0.1 |
+| Violated promises | None | **P3**; none; **P2, P3, P6** | None | None |
+| Receipts in time, % | 100 | **98.98**, 100, **53.3** | All but one | 100 |
+| Receipt p99, ms | 37.5, 35.5, 35.8 | **185**, 35.7, **over 1% missed** | 44.8, 47.7, 35.9 | 36.7, 36.0, 36.3 |
+| Its worst second, ms | 68, 60, 71 | Over 1% missed, 60, over 1% missed | 70, 102, 59 | 84, 70, 55 |
+| Invoices at 90% after, s | 8, 7, 7 | 11, 8, never | 9, 9, 7 | 9, 8, 9 |
+| Peak PSS, GiB | 34.7, 34.7, 34.9 | 37.8, 37.9, 38.3 | 34.7, 34.7, 34.6 | 37.6, 38.5, 38.0 |
+
+Memory rose by about a tenth; it was not separated by role.
+
+Seed 11 of ea2f241 stalled every model in second 19, just after the faults, without stolen CPU time. The generator was late too,
+with a lag of 17.6 ms at p99 instead of 2. That run was the first to use 3 GiB more of the machine's memory, so the host's page faults
+are suspected. It did not recur in the second series, but the code differs too, so the cause is not established.
