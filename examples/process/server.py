@@ -44,10 +44,11 @@ class Handler(socketserver.StreamRequestHandler):
 
     def run_inference(self, body_bytes: int, json_bytes: int) -> None:
         # The worker has checked the input against METADATA. Its one element follows the JSON and a 4-byte length.
-        self.rfile.read(json_bytes + 4)
+        request = json.loads(self.rfile.read(json_bytes + 4)[:json_bytes])
         jpeg = self.rfile.read(body_bytes - json_bytes - 4)
         try:
-            self.send_json(200, {"outputs": [{**OUTPUT, "data": compute_color(jpeg)}]})
+            # The worker reuses the connection, and so this process, only if the result repeats the id.
+            self.send_json(200, {"id": request.get("id", ""), "outputs": [{**OUTPUT, "data": compute_color(jpeg)}]})
         except OSError as error:
             self.send_json(400, {"error": str(error)})
 

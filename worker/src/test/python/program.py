@@ -27,7 +27,8 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         inputs = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["inputs"]
         if not sys.argv[1:]:
-            result = subprocess.run(inputs[0]["data"][0], shell=True, stdout=subprocess.PIPE, text=True, check=False)
+            command = inputs[0]["data"][0].strip()
+            result = subprocess.run(command, shell=True, stdout=subprocess.PIPE, text=True, check=False)
             if result.returncode == 3:
                 # The output is the whole response, one byte for each character.
                 self.wfile.write(result.stdout.encode("latin-1"))

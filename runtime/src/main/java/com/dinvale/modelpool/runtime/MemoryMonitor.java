@@ -1,9 +1,13 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.Libc;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a request before it takes the last {@link ModelProtocol#JVM_RESERVE_BYTES} of the process's limit. A failed
@@ -13,17 +17,36 @@ final class MemoryMonitor {
     /** A thread touches less than 4 MiB of new memory in this time. */
     private static final long PERIOD_NANOS = 2_000_000;
 
+    private static final MemorySegment GETRUSAGE = Libc.findFunction("getrusage");
+    private static final int RUSAGE_THREAD = 1;
+    private static final int RUSAGE_FIELD_COUNT = 18;
+    private static final int RUSAGE_MINFLT_INDEX = 8;
+
+    /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
+    private static final int STAT_MINFLT_INDEX = 7;
+
     /** One running request. */
     final class Registration implements AutoCloseable {
         private final Runnable stopAction;
+        private final int threadId;
+        private final long initialFaultCount = getCurrentThreadFaultCount();
         private volatile boolean exceeded;
 
-        private Registration(Runnable stopAction) {
+        private Registration(int threadId, Runnable stopAction) {
+            this.threadId = threadId;
             this.stopAction = stopAction;
         }
 
         boolean hasExceededMemory() {
             return exceeded;
+        }
+
+        private long countPageFaults() {
+            String stat = ProcessTree.readFile(ProcessHandle.current().pid(), "task/" + threadId + "/stat");
+            return stat.isEmpty()
+                    ? 0
+                    : Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[STAT_MINFLT_INDEX])
+                            - initialFaultCount;
         }
 
         @Override
@@ -49,9 +72,9 @@ final class MemoryMonitor {
         Thread.ofPlatform().name("memory-monitor").daemon().start(this::monitorRequests);
     }
 
-    /** {@code stopAction} runs on the monitor's thread, and never after the registration is closed. */
-    synchronized Registration registerRequest(Runnable stopAction) {
-        requests.add(new Registration(stopAction));
+    /** Called on thread {@code threadId}. {@code stopAction} runs on the monitor's, and never after the close. */
+    synchronized Registration registerRequest(int threadId, Runnable stopAction) {
+        requests.add(new Registration(threadId, stopAction));
         notifyAll();
         return requests.getLast();
     }
@@ -59,12 +82,13 @@ final class MemoryMonitor {
     private void monitorRequests() {
         try {
             while (true) {
-                Registration oldest = waitForRequest();
+                waitForRequest();
                 LockSupport.parkNanos(PERIOD_NANOS);
-                if (!oldest.exceeded && isRunning(oldest) && isReserveInUse()) {
+                Registration largest = isReserveInUse() ? findLargestRequest() : null;
+                if (largest != null && !largest.exceeded) {
                     releaseFreedMemory();
                     if (isReserveInUse()) {
-                        stopRequest(oldest);
+                        stopRequest(largest);
                     }
                 }
             }
@@ -73,19 +97,32 @@ final class MemoryMonitor {
         }
     }
 
-    private synchronized Registration waitForRequest() throws InterruptedException {
+    private synchronized void waitForRequest() throws InterruptedException {
         while (requests.isEmpty()) {
             wait();
         }
-        return requests.getFirst();
     }
 
-    private synchronized boolean isRunning(Registration request) {
-        return requests.contains(request);
+    /** Returns the request that has touched the most new pages, or the oldest if there is no memory to find out. */
+    private synchronized @Nullable Registration findLargestRequest() {
+        Registration largest = null;
+        long maxFaultCount = -1;
+        try {
+            for (Registration request : requests) {
+                long faultCount = request.countPageFaults();
+                if (faultCount > maxFaultCount) {
+                    largest = request;
+                    maxFaultCount = faultCount;
+                }
+            }
+        } catch (OutOfMemoryError e) {
+            return requests.isEmpty() ? null : requests.getFirst();
+        }
+        return largest;
     }
 
     private synchronized void stopRequest(Registration request) {
-        if (isRunning(request)) {
+        if (requests.contains(request)) {
             request.exceeded = true;
             request.stopAction.run();
         }
@@ -106,6 +143,14 @@ final class MemoryMonitor {
 
     private static String readStatus() {
         return ProcessTree.readFile(ProcessHandle.current().pid(), "status");
+    }
+
+    private static long getCurrentThreadFaultCount() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment usage = arena.allocate(ValueLayout.JAVA_LONG, RUSAGE_FIELD_COUNT);
+            Libc.callFunction(GETRUSAGE, RUSAGE_THREAD, usage.address(), 0, 0);
+            return usage.getAtIndex(ValueLayout.JAVA_LONG, RUSAGE_MINFLT_INDEX);
+        }
     }
 
     private static void releaseFreedMemory() {

@@ -116,35 +116,28 @@ final class OnnxModel implements Model {
     public void runInference(
             List<Tensor> inputs, List<String> requestedNames, RequestControl control, OutputSink sink) {
         List<String> outputNames = requestedNames.isEmpty() ? signature.listOutputNames() : requestedNames;
-        try (Arena arena = Arena.ofConfined();
+        long options = createRunOptions();
+        // ONNX Runtime checks for a termination between operators, also within loops.
+        Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
+        control.setCancelHandler(stopAction);
+        // The registration outlives the outputs, so that no other request is stopped for their memory.
+        try (MemoryMonitor.Registration registration =
+                        memoryMonitor.registerRequest(control.getThreadId(), stopAction);
+                Arena arena = Arena.ofConfined();
                 OnnxValues values = new OnnxValues(arena, allocator)) {
             long[] inputValues = inputs.stream().mapToLong(values::createInput).toArray();
             MemorySegment outputValues = arena.allocate(JAVA_LONG, outputNames.size());
-            long options = OrtFunction.CREATE_RUN_OPTIONS.query(arena);
-            // ONNX Runtime checks for a termination between operators, also within loops.
-            Runnable stopAction = () -> OrtFunction.RUN_OPTIONS_SET_TERMINATE.call(options);
-            control.setCancelHandler(stopAction);
-            MemoryMonitor.Registration registration = memoryMonitor.registerRequest(stopAction);
-            try (registration) {
-                control.throwIfCancelled();
-                OrtFunction.RUN.call(
-                        session,
-                        options,
-                        allocateNames(inputs.stream().map(Tensor::getName).toList(), arena),
-                        arena.allocateFrom(JAVA_LONG, inputValues).address(),
-                        inputValues.length,
-                        allocateNames(outputNames, arena),
-                        outputNames.size(),
-                        outputValues.address());
-            } catch (InvalidInputException | OperationFailedException e) {
-                if (registration.hasExceededMemory()) {
-                    throw new OutOfMemoryError(e.getMessage());
-                }
-                throw e;
-            } finally {
-                control.setCancelHandler(null);
-                OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);
-            }
+            control.throwIfCancelled();
+            runSession(
+                    registration,
+                    session,
+                    options,
+                    allocateNames(inputs.stream().map(Tensor::getName).toList(), arena),
+                    arena.allocateFrom(JAVA_LONG, inputValues).address(),
+                    inputValues.length,
+                    allocateNames(outputNames, arena),
+                    outputNames.size(),
+                    outputValues.address());
             long[] results = Arrays.stream(outputValues.toArray(JAVA_LONG))
                     .map(values::adoptValue)
                     .toArray();
@@ -156,6 +149,26 @@ final class OnnxModel implements Model {
                 }
             }
             sink.writeOutputs(outputs);
+        } finally {
+            control.setCancelHandler(null);
+            OrtFunction.RELEASE_RUN_OPTIONS.invoke(options);
+        }
+    }
+
+    private static long createRunOptions() {
+        try (Arena arena = Arena.ofConfined()) {
+            return OrtFunction.CREATE_RUN_OPTIONS.query(arena);
+        }
+    }
+
+    private void runSession(MemoryMonitor.Registration registration, long... arguments) {
+        try {
+            OrtFunction.RUN.call(arguments);
+        } catch (InvalidInputException | OperationFailedException e) {
+            if (registration.hasExceededMemory()) {
+                throw new OutOfMemoryError(e.getMessage());
+            }
+            throw e;
         }
     }
 

@@ -54,8 +54,9 @@ final class Program {
         this.limitBytes = limitBytes;
         Linux.adoptOrphans();
         Linux.createProcessGroup();
-        List<String> command =
-                new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL", "/usr/bin/env", "--default-signal", "--"));
+        // env comes first, because it would take a program whose path contains "=" for a variable.
+        List<String> command = new ArrayList<>(
+                List.of("/usr/bin/env", "--default-signal", findSetpriv(), "--pdeathsig", "KILL", "--"));
         command.addAll(manifest.command());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(workingDirectory.toFile())
@@ -76,6 +77,18 @@ final class Program {
         process = builder.start();
         Runtime.getRuntime().addShutdownHook(new Thread(this::killTree));
         Thread.ofPlatform().name("program-monitor").daemon().start(this::monitorTree);
+    }
+
+    /** Searches the worker's {@code PATH}, because the manifest may replace the one that {@code env} searches. */
+    private static String findSetpriv() throws IOException {
+        for (String directory :
+                System.getenv().getOrDefault("PATH", "/usr/bin:/bin").split(":", -1)) {
+            Path file = Path.of(directory, "setpriv");
+            if (Files.isExecutable(file)) {
+                return file.toAbsolutePath().toString();
+            }
+        }
+        throw new IOException("setpriv is not in the worker's PATH");
     }
 
     /** The request on thread {@code threadId} has begun, or has lost or regained its slot. */

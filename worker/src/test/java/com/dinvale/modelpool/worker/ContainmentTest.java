@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.Progress;
 import com.dinvale.modelpool.api.proto.Refused;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import java.io.File;
 import java.io.IOException;
@@ -277,5 +278,27 @@ class ContainmentTest {
 
         assertThat(Long.parseLong(readStatusField(process, "VmData")) - initialKibibytes)
                 .isLessThan(16 << 10);
+    }
+
+    private long countPageFaults() throws IOException {
+        String stat = Files.readString(
+                Path.of("/proc/" + worker.listProcesses().getFirst().pid() + "/stat"));
+        return Long.parseLong(stat.split(" ", -1)[9]);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-onnx-tensors-remapped.md", message = "page faults per request")
+    void largeTensorsReuseThePagesOfEarlierRequests() throws IOException {
+        loadSquareModel(128 << 20);
+        long minFaultCount = Long.MAX_VALUE;
+
+        for (int count = 0; count < 20; count++) {
+            long initialFaultCount = countPageFaults();
+            assertThat(worker.sendRequest("square", createShape(1000)).join().outputs())
+                    .hasSize(1);
+            minFaultCount = Math.min(minFaultCount, countPageFaults() - initialFaultCount);
+        }
+
+        assertThat(minFaultCount).as("page faults per request").isLessThan(200);
     }
 }

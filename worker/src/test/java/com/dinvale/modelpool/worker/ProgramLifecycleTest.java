@@ -172,10 +172,35 @@ class ProgramLifecycleTest extends ProgramFixture {
         loadProgram("");
         String initialLimit = runCommand("ulimit -d");
 
-        sendCommand(" ".repeat(1 << 20)).join();
+        runCommand(" ".repeat(1 << 20) + "true");
+        assertThat(worker.failures).isEmpty();
 
         assertThat(runCommand("ulimit -d"))
                 .as("the limit after a large input has ended")
                 .isEqualTo(initialLimit);
+    }
+
+    @Test
+    void commandMayContainAnEqualsSignAndReplaceThePath() throws IOException {
+        worker.loadModel(createModel(
+                "modelpool.json",
+                """
+                {"protocol_version": 1, "command": ["./version=3/run"], "environment": {"PATH": "/nonexistent"}}""",
+                "version=3/run",
+                "#!/bin/sh\nexport PATH='" + System.getenv("PATH") + "'\nexec python3 program.py\n",
+                "program.py",
+                Path.of("src/test/python/program.py")));
+
+        assertThat(runCommand("printf started")).isEqualTo("started");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-copied-file-read-only.md", message = "write to the copy")
+    void programCanWriteToItsCopyOfAnArchiveFile() throws IOException {
+        loadProgram("");
+
+        assertThat(runCommand("cp data/weights $TMPDIR/copy; echo >>$TMPDIR/copy; printf $?"))
+                .as("exit status of the write to the copy")
+                .isEqualTo("0");
     }
 }

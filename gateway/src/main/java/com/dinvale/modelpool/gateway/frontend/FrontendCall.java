@@ -109,7 +109,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Announces the body, whose length may be {@link RequestBody#UNKNOWN_LENGTH}. */
     final void startBody(long bodyBytes, Compression compression) {
         body.setFormat(bodyBytes, compression);
-        if (applyPolicy() && !modelName.isEmpty()) {
+        // The first bytes of a gRPC message name the model, which a denial must name too.
+        boolean awaitsName = codec.getModelName().isEmpty() && bodyBytes > 0 && bodyBytes <= maxRequestBytes;
+        if (!awaitsName && applyPolicy() && !modelName.isEmpty()) {
             onModelKnown();
         }
     }
@@ -198,7 +200,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         boolean allocated = body.appendData(data, connection.getLoop().loop);
         if (modelName.isEmpty() && earlierBytes < RequestBody.PEEK_BYTES) {
             body.peekHead(codec);
-            if (!codec.getModelName().isEmpty() && applyPolicy()) {
+            if ((earlierBytes == 0 || !codec.getModelName().isEmpty()) && applyPolicy() && !modelName.isEmpty()) {
                 allocated = true;
                 onModelKnown();
             }

@@ -175,4 +175,15 @@ class ClientKeysTest {
         fixture.setClientKeys(createKey("all", "*"));
         assertThat(postWithKey("Bearer one", "echo")).isEqualTo(401);
     }
+
+    @Test
+    void grpcDenialWithoutALeaseNamesTheModel() throws IOException {
+        fixture.leaseValid = false;
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            assertThat(client.callMethod("ModelInfer", RawGrpcClient.createRequest("echo", new byte[1]))
+                            .trailers()
+                            .get("grpc-message"))
+                    .startsWith("POLICY_STALE: model 'echo'");
+        }
+    }
 }
