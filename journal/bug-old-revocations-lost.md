@@ -1,9 +1,13 @@
-# After the loss of every log, an old revocation needs no `--reapprove`
+# After the loss of every log, an old revocation needed no `--reapprove`
 
-**Status: open.** Found by a model while fixing `bug-restore-forgets-revocations.md`.
+**Found by** a model while fixing `bug-restore-forgets-revocations.md`.
 
-**Symptom.** After a forced restore from the gateways, a pool file approves a revoked digest without `--reapprove`. The revocation is in no restored backup, and is older than the last 256 or was made by 0.3.0.
+**Symptom.** After a forced restore from the gateways, a pool file approved a revoked digest without `--reapprove`, if the revocation was older than the last 256 or was made by 0.3.0.
 
-**Cause.** No survivor has the record. Every policy update repeats the gateways' list, and all 50,000 revocations would make it 800 KB. Sending the list as a difference was not built. A forced restore with a recent backup brings the older ones back.
+**Cause.** No survivor had the record. Every policy update repeated the gateways' list, so it was kept short.
 
-**Test.** `ForcedRestoreTest.oldRevocationSurvivesARestoreWithoutAFile`, expected to fail.
+**Fix.** The policy has hashes of all 50,000 revocations that the controllers remember, and an update carries only the added ones (`RevokedIds`). Each new leader adds those that only its log has. A gateway of 0.3.0 relays an incomplete list, so gateways report its length, and one that lacks hashes gets them all with the next revision.
+
+**Cost.** 16 bytes per revocation, at most 800 KB, in the policy that a gateway writes for each change. The first upgraded leader of a pool with revocations makes one revision.
+
+**Tests.** `ForcedRestoreTest.oldRevocationSurvivesARestoreWithoutAFile`, `revocationThatOnlyTheLogHasReachesTheGateways`; `PolicySnapshotTest`, `PolicyPublisherTest`.

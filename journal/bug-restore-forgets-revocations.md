@@ -8,6 +8,6 @@
 
 **Fix.** The policy carries hashes of the last 256 revocations (`RecentRevocations`), so a pool file needs `--reapprove` too. A first version only warned about pool files. The state also records the revision that came from the gateways. `BackupMerge` infers that whatever an earlier backup approves, and the policy does not, was revoked. A forced restore with the file stores those revocations and the file's own.
 
-**Cost.** Up to 4 KiB in every policy update. An older revocation, or one that 0.3.0 made, is known only from a log or a backup. Its digest stays revoked, but a pool file that names it needs no `--reapprove`.
+**Cost.** See `bug-old-revocations-lost.md`, which lifted the limit of 256.
 
 **Test.** `ForcedRestoreTest.backupNeedsReapproveAfterARestoreWithoutAFile`, `poolFileNeedsReapproveAfterARestoreWithoutAFile`; `ControllerEpochTest.forcedRestoreKeepsTheRevocationsThatTheGatewaysKnow`.

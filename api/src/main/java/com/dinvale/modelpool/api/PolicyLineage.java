@@ -15,8 +15,10 @@ public final class PolicyLineage {
     private PolicyLineage() {}
 
     public static PolicyVersion getVersion(Policy policy) {
-        PolicyVersion.Builder version =
-                PolicyVersion.newBuilder().setClusterId(policy.getClusterId()).setRevision(policy.getRevision());
+        PolicyVersion.Builder version = PolicyVersion.newBuilder()
+                .setClusterId(policy.getClusterId())
+                .setRevision(policy.getRevision())
+                .setRevokedIdCount(policy.getRevokedDigestIdsCount());
         if (policy.getLineageCount() > 0) {
             version.setSegmentId(policy.getLineageList().getLast().getId());
         }

@@ -60,7 +60,10 @@ public final class PolicySnapshot {
 
     /** Creates the update that turns {@code base} into this snapshot; from {@link #NONE}, a whole snapshot. */
     public PolicyUpdate createUpdate(PolicySnapshot base) {
-        Policy.Builder changed = policy.toBuilder().clearModels();
+        Policy.Builder changed = policy.toBuilder()
+                .clearModels()
+                .clearRevokedDigestIds()
+                .addAllRevokedDigestIds(RevokedIds.listAddedIds(base.policy, policy));
         policy.getModelsList().stream()
                 .filter(model -> !model.equals(base.findModel(model.getName())))
                 .forEach(changed::addModels);
@@ -91,8 +94,12 @@ public final class PolicySnapshot {
         Map<String, ModelPolicy> models = new LinkedHashMap<>(modelsByName);
         update.getRemovedModelsList().forEach(models::remove);
         next.getModelsList().forEach(model -> models.put(model.getName(), model));
-        return new PolicySnapshot(
-                next.toBuilder().clearModels().addAllModels(models.values()).build());
+        return new PolicySnapshot(next.toBuilder()
+                .clearModels()
+                .addAllModels(models.values())
+                .clearRevokedDigestIds()
+                .addAllRevokedDigestIds(RevokedIds.appendIds(policy, next.getRevokedDigestIdsList()))
+                .build());
     }
 
     /** Creates the excerpt for a worker that has, or is about to load, replicas of {@code modelNames}. */

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +26,27 @@ class PolicySnapshotTest {
         assertThat(applied.getRevision()).isEqualTo(2);
         assertThat(applied.getPolicy().getModelsList())
                 .containsExactlyInAnyOrderElementsOf(next.getPolicy().getModelsList());
+    }
+
+    @Property(seed = "1", tries = 50)
+    void differenceHasOnlyTheAddedRevokedIds(
+            @ForAll boolean full, @ForAll @Size(max = 6) List<@LongRange(min = -4, max = 4) Long> addedIds) {
+        Policy base = Policy.newBuilder()
+                .setRevision(1)
+                .addAllRevokedDigestIds(LongStream.range(0, full ? RevokedIds.MAX_COUNT : 4)
+                        .boxed()
+                        .toList())
+                .build();
+        Policy next = Policy.newBuilder()
+                .setRevision(2)
+                .addAllRevokedDigestIds(RevokedIds.appendIds(base, addedIds))
+                .build();
+
+        PolicyUpdate update = new PolicySnapshot(next).createUpdate(new PolicySnapshot(base));
+
+        assertThat(update.getPolicy().getRevokedDigestIdsCount()).isLessThanOrEqualTo(addedIds.size());
+        assertThat(next.getRevokedDigestIdsCount()).isLessThanOrEqualTo(RevokedIds.MAX_COUNT);
+        assertThat(new PolicySnapshot(base).applyUpdate(update).getPolicy()).isEqualTo(next);
     }
 
     @Test

@@ -39,6 +39,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
     private @Nullable SessionRegistry registry;
     private @Nullable Consumer<Policy> policyReceiver;
     private NodeHello hello = NodeHello.getDefaultInstance();
+    private PolicyVersion reportedVersion = PolicyVersion.getDefaultInstance();
     private long policyRevision;
     private long sentRevision;
 
@@ -74,6 +75,9 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
             sentRevision = 0;
         }
         policyRevision = message.getPolicyRevision();
+        if (message.hasLease()) {
+            reportedVersion = message.getLease().getPolicyVersion();
+        }
         if (registry != null) {
             lastUnpausedNanos = registry.getUnpausedNanos();
             if (excerpts != null && message.hasWorkerReport()) {
@@ -152,7 +156,7 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         if (excerpts != null) {
             sendExcerpt(excerpts, publisher.getPolicy());
         } else if (link != null && baseRevision < publisher.getPolicy().getRevision()) {
-            link.sendFrame(publisher.getUpdateFrame(baseRevision));
+            link.sendFrame(publisher.getUpdateFrame(baseRevision, reportedVersion));
             sentRevision = publisher.getPolicy().getRevision();
             gapEndRevision = baseRevision + 1 < sentRevision ? sentRevision : gapEndRevision;
         }

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.RecentRevocations;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +43,16 @@ public final class Commands {
                 && update.getPolicy()
                         .equals(current.getPolicy().toBuilder()
                                 .clearModels()
+                                .clearRevokedDigestIds()
                                 .setRevision(next.getRevision())
                                 .build())) {
             return null;
         }
-        if (next.getSerializedSize()
-                        > Math.max(MAX_POLICY_BYTES, current.getPolicy().getSerializedSize())
+        if (computeLimitedSize(next) > Math.max(MAX_POLICY_BYTES, computeLimitedSize(current.getPolicy()))
                 && !author.equals(Author.SYSTEM)
                 && !isRevocation(current, next)) {
             throw new ChangeRefusedException(
-                    "the policy would have " + next.getSerializedSize() + " bytes; the limit is " + MAX_POLICY_BYTES);
+                    "the policy would have " + computeLimitedSize(next) + " bytes; the limit is " + MAX_POLICY_BYTES);
         }
         List<String> lines = PoolDiff.describeChanges(current.getPolicy().getModelsList(), next.getModelsList());
         HistoryEntry.Builder entry = createHistoryEntry(author, summary);
@@ -60,6 +61,21 @@ public final class Commands {
             entry.addChanges("... and " + (lines.size() - MAX_HISTORY_LINES) + " more");
         }
         return StateCommand.newBuilder().setPolicyUpdate(update).setHistory(entry);
+    }
+
+    /** Returns the command that adds the revocations of {@code state} to its policy, or null if that has them all. */
+    public static StateCommand.@Nullable Builder createRevocationListing(ReplicatedState state) {
+        PolicyUpdate update = RecentRevocations.createCompletion(state);
+        return update == null
+                ? null
+                : StateCommand.newBuilder()
+                        .setPolicyUpdate(update)
+                        .setHistory(createHistoryEntry(Author.SYSTEM, "list the revoked digests in the policy"));
+    }
+
+    /** The revoked ids have a limit of their own, and no operator can remove them. */
+    private static int computeLimitedSize(Policy policy) {
+        return policy.getSerializedSize() - Long.BYTES * policy.getRevokedDigestIdsCount();
     }
 
     /** Returns whether {@code next} has fewer approvals than {@code current}, and no further model. */

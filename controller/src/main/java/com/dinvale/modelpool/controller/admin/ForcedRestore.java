@@ -11,7 +11,6 @@ import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
-import com.dinvale.modelpool.core.policy.RecentRevocations;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +64,7 @@ record ForcedRestore(
         checkForks(stored, policy, warnings);
         if (policy.getRevision() > stored.policy().getRevision()) {
             warnings.add("the record of revocations after revision "
-                    + stored.policy().getRevision() + " is lost; those digests stay revoked, and up to the last "
-                    + RecentRevocations.MAX_COUNT + " need --reapprove");
+                    + stored.policy().getRevision() + " is lost; those digests stay revoked, and need --reapprove");
         }
         ReplicatedState newest = backup == null ? recovered : BackupMerge.mergeBackup(recovered, backup);
         warnings.addAll(describeLostTokens(stored, newest));

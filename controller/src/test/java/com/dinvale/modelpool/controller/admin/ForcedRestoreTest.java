@@ -18,9 +18,7 @@ import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
-import com.dinvale.modelpool.core.policy.RecentRevocations;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,9 +128,8 @@ class ForcedRestoreTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-old-revocations-lost.md", message = "refusal of an old revoked digest")
     void oldRevocationSurvivesARestoreWithoutAFile() {
-        for (int index = 0; index < RecentRevocations.MAX_COUNT; index++) {
+        for (int index = 0; index < 1000; index++) {
             newest = approveOnly(newest, "version-" + index);
         }
         ReplicatedState recovered = restoreWithoutFile();
@@ -143,6 +140,22 @@ class ForcedRestoreTest {
                         recovered.policy(), recovered.message().getRevocationsList())))
                 .as("refusal of an old revoked digest")
                 .isInstanceOf(ChangeRefusedException.class);
+    }
+
+    @Test
+    void revocationThatOnlyTheLogHasReachesTheGateways() {
+        ControllerState.Builder unlisted = newest.message().toBuilder();
+        unlisted.getPolicyBuilder().clearRevokedDigestIds();
+        ReplicatedState state = ReplicatedState.parseState(unlisted.build());
+        newest = state.applyCommand(Commands.createRevocationListing(state).build());
+
+        ReplicatedState recovered = restoreWithoutFile();
+
+        assertThat(Commands.createRevocationListing(newest)).isNull();
+        assertThatThrownBy(() -> new PoolChange(
+                                backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false)
+                        .checkPreconditions(recovered.policy(), List.of()))
+                .hasMessageContainingAll("revoked-after", "needs reapprove");
     }
 
     @Test

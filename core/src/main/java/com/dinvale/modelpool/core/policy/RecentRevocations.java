@@ -2,24 +2,23 @@ package com.dinvale.modelpool.core.policy;
 
 import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.pool.ModelSchema;
-import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest revocations of digests, as hashes in the policy. The gateways thus keep them if the controllers lose the
- * complete list. Each has one hash of the digest, and one of the digest and its model.
+ * The revocations that the controllers remember, as hashes in the policy. The gateways thus keep them if every log is
+ * lost. Each has one hash of the digest, and one of the digest and its model.
  */
 public final class RecentRevocations {
-    /** Every policy update repeats the hashes, so they are limited to 4 KiB. */
-    public static final int MAX_COUNT = 256;
 
     private RecentRevocations() {}
 
@@ -40,21 +39,38 @@ public final class RecentRevocations {
 
     /** Returns {@code next} with the approvals of {@code current} that it lacks added to its hashes. */
     public static Policy recordRevocations(Policy current, PolicySnapshot next) {
-        SequencedSet<Long> nextIds = new LinkedHashSet<>(current.getRevokedDigestIdsList());
-        for (ModelPolicy model : current.getModelsList()) {
-            for (ApprovedArtifact artifact : model.getApprovedList()) {
-                if (next.findApproval(model.getName(), artifact.getDigest()) == null) {
-                    nextIds.addLast(computeId(model.getName(), artifact.getDigest()));
-                    nextIds.addLast(computeId("", artifact.getDigest()));
-                }
-            }
-        }
+        List<Long> addedIds = current.getModelsList().stream()
+                .flatMap(model -> ModelSchema.listDigests(model).stream()
+                        .filter(digest -> next.findApproval(model.getName(), digest) == null)
+                        .flatMap(digest -> computeIds(model.getName(), digest)))
+                .toList();
         return next.getPolicy().toBuilder()
                 .clearRevokedDigestIds()
-                .addAllRevokedDigestIds(nextIds.stream()
-                        .skip(Math.max(0, nextIds.size() - 2 * MAX_COUNT))
-                        .toList())
+                .addAllRevokedDigestIds(RevokedIds.appendIds(current, addedIds))
                 .build();
+    }
+
+    /**
+     * Returns the update after which the policy has a hash of each revocation of {@code state}, or null if it already has.
+     * It lacks those that come from a backup or from an earlier release.
+     */
+    public static @Nullable PolicyUpdate createCompletion(ReplicatedState state) {
+        Policy policy = state.policy().getPolicy();
+        List<Long> ids = state.message().getRevocationsList().stream()
+                .flatMap(revocation -> computeIds(revocation.getModel(), revocation.getDigest()))
+                .toList();
+        return Set.copyOf(policy.getRevokedDigestIdsList()).containsAll(ids)
+                ? null
+                : new PolicySnapshot(policy.toBuilder()
+                                .setRevision(policy.getRevision() + 1)
+                                .clearRevokedDigestIds()
+                                .addAllRevokedDigestIds(RevokedIds.appendIds(policy, ids))
+                                .build())
+                        .createUpdate(state.policy());
+    }
+
+    private static Stream<Long> computeIds(String model, String digest) {
+        return Stream.of(computeId(model, digest), computeId("", digest));
     }
 
     private static long computeId(String model, String digest) {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.policy;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
+import com.dinvale.modelpool.api.RevokedIds;
 import com.dinvale.modelpool.api.proto.AdminToken;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerState;
@@ -38,7 +39,7 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     /** So that a flapping gateway cannot push the operators' changes out of the history. */
     static final int MAX_SYSTEM_HISTORY_ENTRIES = 100;
 
-    public static final int MAX_REVOCATIONS = 50_000;
+    public static final int MAX_REVOCATIONS = RevokedIds.MAX_REVOCATIONS;
 
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
