@@ -1,13 +1,16 @@
 # One request can halt a good version of an idle model
 
-**Found by:** a model-run black-box test of the rollout fixes, in one run without a control.
+**Found by:** a model-run black-box test of the rollout fixes.
 
 **How it showed:** A rollout halted with "none of 1 requests got a timely result" after one input that the proven version
-fails too, and after one request with a timeout of 290 ms where both versions take 300 ms. One cancelled request held a
-rollout in `canary` for at least 35 s.
+fails too, and after one request with a timeout of 290 ms where both versions take 300 ms.
 
-**Cause:** Probably the branch for no results in `Evaluation.decideVerdict`.
+**Cause:** After 15 s without a result, `Evaluation.decideVerdict` halted on any error, whatever the proven version did. A request that is
+repeated on its only replica also counted as two errors, which halted a version that had results.
 
-**Fix:** Open: not repeated, and not attempted. The proven version keeps serving.
+**Fix:** A version without a result halts on the same evidence against the proven version's error ratio as any other, which takes at least three attempts.
+Fewer than three errors never halt. Until then the version stays a canary, and the rollout says that it waits for a result.
 
-**Test:** None.
+**Cost:** The rollout of a quiet model whose only request failed or was cancelled waits for its next requests.
+
+**Test:** `RolloutOutcomeTest.oneFailedRequestLeavesTheVerdictToTheNextOnes` and `inputsThatTheProvenVersionFailsTooHaltNothing`.

@@ -1,15 +1,25 @@
 # After an upgrade by a full restart, a digest that once halted serves
 
-Found by a model-run black-box test of the rollout fixes, which caused it. Partly open.
+**Found by:** a model-run black-box test of the rollout fixes, which caused it.
 
-**Cause.** 0.3.0 stored neither halts nor completions. With no replica to observe, the first new leader takes the previous digest as proven. If that one had halted
-on its signature, the active digest halts against it.
+**How it showed:** Under 0.3.0, B halted on its signature and C completed. After the upgrade, B served and C halted against it.
+With running replicas, `rollout undo` activated B without a trial.
 
-**Fix.** A return to a digest that was active earlier, as the history shows it, counts as an undo, also if `apply` made it.
+**Cause:** 0.3.0 stored neither halts nor completions, and the first new leader took the previous digest as proven.
 
-**Open.** If a third digest followed the halted one, the stored data equals that of a good rollout followed by a halted one. Trusting the active digest would promote
-that halted version, and trusting the oldest would make `rollout undo` skip good ones; neither was built. Revoking halted digests before the upgrade avoids it.
+**Fix:** The stored data of "halted, then good" equals that of "good, then halted", but the artifacts differ. `DigestHistory` lists the digests that were active
+and not taken back. Only the oldest cannot have halted. If there are several and no replica, each loads in turn while nothing serves, and is proven if it loads and
+breaks no client of the proven one before it. The active digest then has its trial beside the last of these. One whose first requests all fail gives way to the one before.
+With running replicas, only the oldest can count as proven, so an undo to another has a trial.
 
-**Cost.** In such data, a retry of an older digest that halted also counts as a return.
+Rejected: serving the oldest digest meanwhile, which answers with a model that was retired long ago; and replaying whole rollouts, which does so for longer.
 
-**Tests.** `RolloutRecordTest.haltedDigestThatWasTakenBackStaysOutWithoutRecords`, and `haltedDigestThatWasSupersededStaysOutWithoutRecords`, which is expected to fail.
+**Cost:** Once, a model without a replica waits for one load for each earlier digest that is still approved, and for the store if no worker has one of them.
+A gateway of 0.3.0 ignores the routing, and sends requests to those replicas.
+
+**No fix is possible** where the evidence is gone. If A was revoked, or its rollout has left the history, "A, B halted, C complete" and "A, B complete, C halted"
+have the same data and the same two loadable artifacts. A halt on a part of the requests cannot be told from a completion without serving them, so the previous
+digest serves during the trial.
+
+**Test:** `RolloutRecordTest`: `haltedDigestThatWasSupersededStaysOutWithoutRecords`, `historyWithoutRecordsIsDecidedAgainByLoading`,
+`verificationOfAHistoryGoesOnAfterAChange` and `undoWithoutRecordsGivesThePreviousDigestATrial`.

@@ -27,14 +27,13 @@ never sees a new replica without the routing that limits it.
 | A verdict waits for the attempts that had begun when it was due | With a deadline of 10 s, a version would be proven before its first timeout |
 | A timeout counts only if the worker reports it promptly | A paused worker says nothing about the version, and a halt is permanent |
 | A quiet model proves nothing while a gateway does not reach the leader | It may only look idle |
-| A version that halts in `rolling` serves until it is replaced | It has passed its trial and holds a part of the reserve. What it fails or rejects is repeated on the proven one |
 | An undo is marked by the change's summary | It is in the same log entry, and the command of 0.3.0 sends it too |
 | An undo never halts | Its only fallback would be the version that the operator has just rejected |
 
 ## Stored data without records
 
-`InitialRecord` takes the active version as proven if it alone has ready replicas, or if the history shows an undo or a return to an older digest. With no replica, a halted and a completed rollout look alike,
-so the previous version serves until the active one has passed a trial.
+`InitialRecord` takes the active version as proven if it alone has ready replicas, or if the history shows a return to the oldest digest. With no replica, a halted and a completed rollout look alike,
+so [the earlier versions are verified](bug-upgrade-revives-halted-digest.md), and the last good one serves until the active one has passed a trial.
 
 ## Tests
 

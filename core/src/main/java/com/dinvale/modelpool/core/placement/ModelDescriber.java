@@ -181,6 +181,14 @@ final class ModelDescriber {
 
     private String describeWait(Rollout rollout) {
         PlacementEvent failure = model.findLastFailure();
+        if (rollout.isVerifying()) {
+            return "no version serves until the earlier digest "
+                    + rollout.getSafeVersion().getDigest()
+                    + " has loaded for a check of its signature, or is revoked"
+                    + (failure != null && model.isFailingToLoad(nowNanos)
+                            ? "; its last load failed with: " + failure.message()
+                            : "");
+        }
         if (failure != null && model.getBackoffs().isFailing(rollout.getVersion(), nowNanos)) {
             return "the loads of the new version keep failing; the last with: " + failure.message();
         }

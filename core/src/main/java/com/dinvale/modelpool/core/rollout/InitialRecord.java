@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.rollout;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
@@ -7,6 +8,7 @@ import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Derives the {@link RolloutRecord} of a model that has none: a new one, or one of stored data without records. */
 public final class InitialRecord {
@@ -17,10 +19,9 @@ public final class InitialRecord {
      *
      * @param readyCounts the ready replicas of each version that has a replica in any state, without a held canary's
      * @param canaryCount a version with more ready replicas than this has passed its trial
-     * @param undone the last change of the active digest was an undo
      */
     public static RolloutRecord createRecord(
-            ModelPolicy policy, Map<ReplicaVersion, Integer> readyCounts, int canaryCount, boolean undone) {
+            ModelPolicy policy, Map<ReplicaVersion, Integer> readyCounts, int canaryCount, DigestHistory history) {
         ReplicaVersion active = RolloutRecords.createVersion(policy, policy.getActiveDigest());
         ReplicaVersion previous = policy.hasPreviousVersion()
                 ? policy.getPreviousVersion()
@@ -31,23 +32,47 @@ public final class InitialRecord {
                 .sorted(Comparator.comparing((ReplicaVersion version) -> readyCounts.getOrDefault(version, 0))
                         .thenComparing(previous::equals))
                 .toList();
-        ReplicaVersion earlier = others.isEmpty() ? previous : others.getLast();
+        List<ReplicaVersion> earlier =
+                others.isEmpty() ? listEarlierVersions(policy, history) : List.of(others.getLast());
         RolloutRecord.Builder record = RolloutRecord.newBuilder()
                 .setModel(policy.getName())
                 .setActive(RolloutRecords.createProgress(active, Stage.ROLLING))
                 .addAllOutgoing(others)
-                .setUndone(undone);
-        boolean hasEarlier = !undone && !earlier.equals(RolloutRecords.NO_VERSION) && !earlier.equals(active);
-        if (hasEarlier) {
-            record.addProvenBuilder().setVersion(earlier).setMemoryDerived(policy.getMemoryDerived());
+                .setUndone(history.undone());
+        // Only the oldest version cannot have halted, so only a return to that one needs no trial.
+        boolean returned =
+                history.undone() && listEarlierVersions(policy, history).isEmpty();
+        if (earlier.size() == 1 && !returned) {
+            addProven(record, earlier.getFirst(), policy);
         }
-        if (undone || (activeCount > 0 && others.isEmpty())) {
-            record.addProvenBuilder().setVersion(active).setMemoryDerived(policy.getMemoryDerived());
-        } else if (hasEarlier) {
-            record.setFallback(earlier)
+        if (returned || (activeCount > 0 && others.isEmpty())) {
+            addProven(record, active, policy);
+        } else if (!earlier.isEmpty()) {
+            record.setFallback(earlier.getFirst())
+                    .addAllUnverified(earlier.size() > 1 ? earlier : List.of())
                     .getActiveBuilder()
                     .setStage(activeCount > canaryCount ? Stage.ROLLING : Stage.UNCHECKED);
         }
         return RolloutRecords.applyPolicy(record.build(), policy, false);
+    }
+
+    /** Returns the approved versions that were active before the active one, the oldest first. */
+    private static List<ReplicaVersion> listEarlierVersions(ModelPolicy policy, DigestHistory history) {
+        ReplicaVersion previous = policy.getPreviousVersion();
+        List<String> approved = ModelSchema.listDigests(policy);
+        return Stream.concat(
+                        history.earlierDigests().stream(),
+                        Stream.of(previous.getDigest()).filter(policy.getActiveDigest()::equals))
+                .filter(approved::contains)
+                .map(digest ->
+                        digest.equals(previous.getDigest()) ? previous : RolloutRecords.createVersion(policy, digest))
+                .toList();
+    }
+
+    private static void addProven(RolloutRecord.Builder record, ReplicaVersion version, ModelPolicy policy) {
+        record.addProvenBuilder()
+                .setVersion(version)
+                .setMemoryDerived(policy.getMemoryDerived())
+                .setUnconfirmed(true);
     }
 }

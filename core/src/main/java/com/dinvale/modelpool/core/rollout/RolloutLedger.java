@@ -6,7 +6,6 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -78,31 +77,15 @@ public final class RolloutLedger {
     /** Returns the model's record, or what the policy alone shows while no leader has created one. */
     public RolloutRecord getRecord(ModelPolicy model) {
         RolloutRecord record = findRecord(model.getName());
-        return record != null ? record : InitialRecord.createRecord(model, Map.of(), 0, wasUndone(model));
+        return record != null ? record : InitialRecord.createRecord(model, Map.of(), 0, parseHistory(model));
     }
 
     public Collection<RolloutRecord> listRecords() {
         return Collections.unmodifiableCollection(recordsByModel.values());
     }
 
-    /** Returns whether the history shows that the last change of the active digest was an undo, or went back to an older digest. */
-    public boolean wasUndone(ModelPolicy model) {
-        if (model.getPreviousDigest().isEmpty()) {
-            return false;
-        }
-        String prefix = "~ " + model.getName() + ": active_digest ";
-        List<String> digests = new ArrayList<>();
-        boolean undo = false;
-        for (HistoryEntry entry : history) {
-            for (String line : entry.getChangesList()) {
-                if (line.startsWith(prefix)) {
-                    digests.addAll(List.of(line.substring(prefix.length()).split(" -> ", -1)));
-                    undo = isUndo(entry, model.getName());
-                }
-            }
-        }
-        int activeIndex = digests.indexOf(model.getActiveDigest());
-        return undo || (activeIndex >= 0 && activeIndex < digests.indexOf(model.getPreviousDigest()));
+    public DigestHistory parseHistory(ModelPolicy model) {
+        return DigestHistory.parseEntries(history, model);
     }
 
     private static boolean isUndo(HistoryEntry entry, String modelName) {

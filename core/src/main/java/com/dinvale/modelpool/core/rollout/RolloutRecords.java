@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -88,12 +89,14 @@ public final class RolloutRecords {
     /** Returns the version that takes over if the active digest is revoked, or null if none is proven. */
     public static @Nullable ProvenVersion findTakeover(RolloutRecord record) {
         String digest = record.getActive().getVersion().getDigest();
-        return findLastProven(record, version -> !version.getDigest().equals(digest));
+        return record.getUnverifiedCount() > 0
+                ? null
+                : findLastProven(record, version -> !version.getDigest().equals(digest));
     }
 
     /** Returns the version that an undo activates, or null if none is proven or the last change was an undo. */
     public static @Nullable ProvenVersion findUndoTarget(RolloutRecord record) {
-        if (record.getUndone()) {
+        if (record.getUndone() || record.getUnverifiedCount() > 0) {
             return null;
         }
         ProvenVersion target = record.hasFallback() ? null : findTakeover(record);
@@ -128,7 +131,9 @@ public final class RolloutRecords {
                 .clearOutgoing()
                 .addAllOutgoing(
                         before.getOutgoingList().stream().filter(approved).toList());
-        if (!matchesPolicy(before, policy)) {
+        if (before.getUnverifiedCount() > 0) {
+            applyToVerification(next, createVersion(policy, policy.getActiveDigest()), approved, undo);
+        } else if (!matchesPolicy(before, policy)) {
             next = startRollout(
                     next.build(),
                     createVersion(policy, policy.getActiveDigest()),
@@ -144,6 +149,35 @@ public final class RolloutRecords {
             next.setCanary(createProgress(canary, Stage.UNCHECKED));
         }
         return next.build();
+    }
+
+    /** An active version that is superseded during the verification is verified too, unless it is undone. */
+    private static void applyToVerification(
+            RolloutRecord.Builder record, ReplicaVersion active, Predicate<ReplicaVersion> approved, boolean undo) {
+        List<ReplicaVersion> unverified = new ArrayList<>(record.getUnverifiedList());
+        if (!active.equals(record.getActive().getVersion())) {
+            if (!undo) {
+                unverified.add(record.getActive().getVersion());
+            }
+            record.setActive(createProgress(active, Stage.UNCHECKED)).setUndone(undo);
+        }
+        setUnverified(
+                record,
+                unverified.stream()
+                        .filter(approved)
+                        .takeWhile(version -> !version.equals(active))
+                        .toList());
+    }
+
+    /** Makes the first of {@code unverified} load next. Without one, the rollout begins beside the last proven version. */
+    public static RolloutRecord.Builder setUnverified(RolloutRecord.Builder record, List<ReplicaVersion> unverified) {
+        record.clearUnverified().addAllUnverified(unverified);
+        if (unverified.isEmpty()) {
+            replaceFallback(record);
+        } else {
+            record.setFallback(unverified.getFirst());
+        }
+        return record;
     }
 
     static VersionProgress createProgress(ReplicaVersion version, Stage stage) {
@@ -169,10 +203,13 @@ public final class RolloutRecords {
                 && proven
                 && (sameDigest ? other.equals(previous) : other.getDigest().equals(previous.getDigest()));
         ProvenVersion lastProven = findLastProven(before, _ -> true);
+        // Without a proven version, a rollout that fails still halts, on the version that has served so far.
+        boolean served = !serving.isEmpty()
+                && (before.hasFallback() || before.getActive().getStage() == Stage.COMPLETE);
+        ReplicaVersion earlier =
+                lastProven != null ? lastProven.getVersion() : served ? serving.getFirst() : NO_VERSION;
         ReplicaVersion fallback =
-                lastProven == null || lastProven.getVersion().equals(version) || (proven && (undo || serving.isEmpty()))
-                        ? NO_VERSION
-                        : lastProven.getVersion();
+                earlier.equals(version) || (proven && (undo || serving.isEmpty())) ? NO_VERSION : earlier;
         // After a revocation of all that served, there is nothing beside which a trial could run.
         boolean trial = !fallback.equals(NO_VERSION) && !serving.isEmpty() && !serving.contains(version);
         RolloutRecord.Builder next = retainProven(before, undone.negate())

@@ -71,14 +71,65 @@ class RolloutOutcomeTest {
         pool.gateways.getFirst().sendRequest(MODEL, "b", fixture.replies::add);
     }
 
-    @ParameterizedTest
-    @CsvSource({"REJECTING, complete", "BLOCKING, halted"})
-    void oneErrorOfAQuietModelEndsTheCanaryPhaseToo(Behavior behavior, String expectedPhase) {
-        sendOneRequestToCanary(behavior);
+    @Test
+    void oneMalformedRequestOfAQuietModelEndsTheCanaryPhaseToo() {
+        sendOneRequestToCanary(Behavior.REJECTING);
 
         pool.advanceSeconds(20);
 
+        assertThat(fixture.getRollout().phase()).isEqualTo("complete");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "BLOCKING, BLOCKING, halted",
+        "FAILING, FAILING, halted",
+        "SLOW, GOOD, complete",
+        "FAILING, GOOD, complete"
+    })
+    void oneFailedRequestLeavesTheVerdictToTheNextOnes(Behavior first, Behavior later, String expectedPhase) {
+        sendOneRequestToCanary(first);
+        pool.advanceSeconds(20);
+        assertThat(fixture.getRollout().phase()).isEqualTo("canary");
+        assertThat(fixture.getRollout().reason()).contains("has yet to give a result");
+
+        fixture.behaviorsByDigest.put("b", later);
+        for (int count = 0; count < 2; count++) {
+            pool.gateways.getFirst().sendRequest(MODEL, "b", fixture.replies::add);
+            pool.advanceSeconds(25);
+        }
+
         assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @Test
+    void inputsThatTheProvenVersionFailsTooHaltNothing() {
+        sendOneRequestToCanary(Behavior.FAILING);
+        fixture.behaviorsByDigest.put(FIRST, Behavior.FAILING);
+        for (int count = 0; count < 8; count++) {
+            pool.gateways.getFirst().sendRequest(MODEL, count % 2 == 0 ? FIRST : "b", fixture.replies::add);
+            pool.advanceSeconds(3);
+        }
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("canary");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 3, 8", "9, 1, 8", "12, 3, 0"})
+    void versionThatHaltsWhileRollingGetsNoFurtherRequest(int workerCount, int maxModels, int reserve) {
+        fixture.startModel(workerCount, maxModels, reserve, 100);
+        fixture.startRollout("b");
+        fixture.waitForPhase("rolling");
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+        fixture.waitForPhase("halted");
+        pool.advanceSeconds(0.2);
+
+        fixture.behaviorsByDigest.clear();
+
+        assertThat(fixture.collectReplies(20).stream().map(Reply::digest).distinct())
+                .containsOnly(FIRST);
+        assertThat(pool.countReady(MODEL, "b")).isZero();
+        assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
     }
 
     @Test

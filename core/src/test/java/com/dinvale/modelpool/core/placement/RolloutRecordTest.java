@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,7 +189,6 @@ class RolloutRecordTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "results of the halted digest")
     void haltedDigestThatWasSupersededStaysOutWithoutRecords() {
         restartWithoutRecordsAfterAHaltAnd("c");
 
@@ -199,5 +197,130 @@ class RolloutRecordTest {
                         .count())
                 .as("results of the halted digest")
                 .isZero();
+        assertThat(fixture.getRollout().phase()).isEqualTo("complete");
+    }
+
+    /** Rolls out each digest of the space-separated {@code digests}, whose names say what is wrong with them. */
+    private void finishRollouts(String digests) {
+        for (String digest : digests.split(" ", -1)) {
+            if (digest.startsWith("renamed")) {
+                pool.signaturesByDigest.put(digest, RolloutFixture.createSignature("renamed", "y"));
+            } else if (digest.equals("wider")) {
+                pool.signaturesByDigest.put(digest, RolloutFixture.createSignature("x", "y", "z"));
+            }
+            pool.unloadableDigests.add("unloadable");
+            fixture.behaviorsByDigest.put("failing", SimulatedWorker.Behavior.FAILING);
+            fixture.startRollout(digest);
+            pool.advanceUntil(() ->
+                    List.of("complete", "halted").contains(fixture.getRollout().phase()));
+        }
+        pool.advanceSeconds(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, b c d, c d, d, complete",
+        "0, b c d, c d, d, complete",
+        "2, b renamed, b, b, halted",
+        "0, renamed1 renamed2, model.0, model.0, halted",
+        "2, renamed1 renamed2 c, model.0 c, c, complete",
+        "2, renamed model.0 renamed, model.0, model.0, halted",
+        "0, b unloadable renamed, b, b, halted",
+        "2, wider b c, wider, wider, halted",
+        "2, failing renamed, model.0, model.0, halted"
+    })
+    void historyWithoutRecordsIsDecidedAgainByLoading(
+            int reserve, String digests, String answeringDigests, String expectedDigest, String expectedPhase) {
+        fixture.startModel(4, 3, reserve, 20);
+        finishRollouts(digests);
+        dropRecords();
+
+        fixture.restartCluster();
+
+        assertThat(fixture.collectReplies(40).stream()
+                        .filter(Reply::isSuccess)
+                        .map(Reply::digest)
+                        .distinct())
+                .containsOnly(answeringDigests.split(" ", -1));
+        assertThat(fixture.collectReplies(5)).extracting(Reply::digest).containsOnly(expectedDigest);
+        assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"start, d", "undo, b", "revoke, c", "leader, c"})
+    void verificationOfAHistoryGoesOnAfterAChange(String change, String expectedDigest) {
+        fixture.startModel(3, 1, 2, 20);
+        finishRollouts("renamed b c");
+        dropRecords();
+        fixture.restartCluster();
+        pool.advanceUntil(() -> pool.countReady(RolloutFixture.MODEL, FIRST) > 0);
+        pool.advanceSeconds(0.3);
+        fixture.replies.clear();
+
+        switch (change) {
+            case "start" -> fixture.startRollout("d");
+            case "undo" -> fixture.undoRollout();
+            case "revoke" -> fixture.revokeDigest("b");
+            default -> pool.replaceLeader(0.1);
+        }
+        fixture.waitForPhase("complete");
+
+        assertThat(fixture.replies.stream().map(Reply::digest).distinct()).doesNotContain("renamed");
+        assertOnlyResultsOf(expectedDigest, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"renamed c, c", "b c, b"})
+    void undoWithoutRecordsGivesThePreviousDigestATrial(String digests, String expectedDigest) {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts(digests);
+        dropRecords();
+        pool.replaceLeader(0.1);
+        pool.advanceSeconds(5);
+
+        fixture.undoRollout();
+        pool.advanceSeconds(20);
+
+        assertOnlyResultsOf(expectedDigest, 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void versionThatCompletedWithoutRequestsAndThenOnlyFailedIsNotProven(boolean first) {
+        String failing = first ? FIRST : "b";
+        fixture.behaviorsByDigest.put(failing, SimulatedWorker.Behavior.FAILING);
+        fixture.startModel(4, 3, 2, 0);
+        finishRollout(failing, "complete");
+        fixture.rate = 20;
+        pool.advanceSeconds(5);
+        finishRollout("c", "complete");
+
+        fixture.undoRollout();
+
+        assertThat(fixture.collectReplies(20).stream().map(Reply::status).distinct())
+                .containsOnly("OK");
+    }
+
+    @Test
+    void firstVersionIsProvenAgainByAResult() {
+        fixture.behaviorsByDigest.put(FIRST, SimulatedWorker.Behavior.FAILING);
+        fixture.startModel(4, 3, 2, 20);
+        assertThat(fixture.getRecord().getProvenList()).isEmpty();
+
+        fixture.behaviorsByDigest.clear();
+        fixture.restartCluster();
+        pool.advanceSeconds(10);
+
+        assertThat(fixture.getRecord().getProvenList()).hasSize(1);
+    }
+
+    @Test
+    void rolloutFromAFirstVersionThatHasOnlyFailedCanStillHalt() {
+        fixture.behaviorsByDigest.put(FIRST, SimulatedWorker.Behavior.FAILING);
+        fixture.startModel(4, 3, 2, 20);
+
+        finishRollouts("unloadable renamed");
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
     }
 }

@@ -96,7 +96,7 @@ final class Evaluation {
                 && nowNanos - firstErrorNanos >= ROLLOUT.maxSoakNanos()) {
             return describeMissingResult();
         }
-        return computeErrorEvidence(baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
+        return computeErrorEvidence(errorCount, baseline) >= ROLLOUT.errorEvidence() ? describeErrors() : null;
     }
 
     /** Makes the next verdict wait for the attempts that run then. */
@@ -118,15 +118,17 @@ final class Evaluation {
         long unansweredCount = countUnanswered();
         if (resultCount == 0 && (resultRequired || unansweredCount > 0)) {
             restartVerdict();
-            return expired && (errorCount > 0 || unansweredCount >= LOADS.failureCount())
+            // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
+            return expired && computeErrorEvidence(unansweredCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(Verdict.Kind.PENDING, name + " has had requests, and has yet to give a result");
         }
-        // A single error may be chance.
-        if (computeErrorEvidence(baseline) == 0 || (expired && errorCount == 1)) {
+        // So few errors may be chance, or the attempts of one request.
+        boolean inconclusive = errorCount < LOADS.failureCount();
+        if (computeErrorEvidence(errorCount, baseline) == 0 || (expired && inconclusive && errorCount <= resultCount)) {
             return new Verdict(Verdict.Kind.PASSED, "");
         }
-        return new Verdict(expired ? Verdict.Kind.FAILED : Verdict.Kind.PENDING, describeErrors());
+        return new Verdict(expired && !inconclusive ? Verdict.Kind.FAILED : Verdict.Kind.PENDING, describeErrors());
     }
 
     /** Counts the attempts of a version that has given no result. */
@@ -144,13 +146,13 @@ final class Evaluation {
     }
 
     /** Returns the log-likelihood ratio of the measured error ratio against the tolerated one, or 0 if it is no higher. */
-    private double computeErrorEvidence(double baseline) {
+    private double computeErrorEvidence(long failedCount, double baseline) {
         double tolerated = baseline + ROLLOUT.errorMargin() * (1 - baseline);
-        double requestCount = (double) (resultCount + errorCount);
-        if (errorCount <= tolerated * requestCount) {
+        double requestCount = (double) (resultCount + failedCount);
+        if (failedCount <= tolerated * requestCount) {
             return 0;
         }
-        return errorCount * StrictMath.log(errorCount / requestCount / tolerated)
+        return failedCount * StrictMath.log(failedCount / requestCount / tolerated)
                 + (resultCount == 0 ? 0 : resultCount * StrictMath.log(resultCount / requestCount / (1 - tolerated)));
     }
 }

@@ -269,7 +269,7 @@ public final class ModelState {
         // Outcomes that may be those of the proven version prove nothing about another.
         boolean proven = RolloutRecords.matchesVersion(
                 reported, record.hasFallback() ? record.getFallback() : rollout.getVersion());
-        history.recordOutcomes(counts, !proven, nowNanos);
+        history.recordOutcomes(reported, counts, !proven, nowNanos);
         if (canary != null && RolloutRecords.matchesVersion(reported, canary.rollout.getVersion())) {
             canary.rollout.recordOutcomes(counts, nowNanos);
         } else if (!proven && RolloutRecords.matchesVersion(reported, rollout.getVersion())) {

@@ -7,14 +7,12 @@ import static com.dinvale.modelpool.core.rollout.RolloutRecords.NO_VERSION;
 import com.dinvale.modelpool.api.proto.DigestOutcomes;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
-import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Rollout {
-    private static final int MAX_PROVEN_VERSIONS = 8;
-    private static final int MAX_SIGNATURE_BYTES = 4096;
     private static final int MAX_REASON_LENGTH = 2000;
 
     /** The stage as operators see it. {@code LOADING} is a version that has no replicas of another to replace. */
@@ -139,6 +135,11 @@ public final class Rollout {
         return !held && RolloutRecords.isOnTrial(history.getRecord());
     }
 
+    /** Returns whether earlier versions load in turn, and serve nothing, to show which of them is proven. */
+    public boolean isVerifying() {
+        return history.getRecord().getUnverifiedCount() > 0;
+    }
+
     /** Returns whether gateways may send any request to {@code other}. */
     boolean isServing(ReplicaVersion other) {
         return history.getServingVersions().contains(other);
@@ -229,7 +230,7 @@ public final class Rollout {
             case FAILED -> recordHalt(next, verdict.reason());
             case PASSED -> {
                 getProgress(next).setStage(Stage.ROLLING);
-                yield isOnTrial() ? next.build() : recordProven(next.clearFallback(), policy, Stage.COMPLETE);
+                yield isOnTrial() ? next.build() : recordProven(releaseFallback(next.build()), policy, Stage.COMPLETE);
             }
             case PENDING -> {
                 waitReason = verdict.reason();
@@ -280,28 +281,19 @@ public final class Rollout {
     }
 
     private RolloutRecord recordHalt(RolloutRecord.Builder next, String reason) {
-        // Its replicas hold a part of the reserve, so they serve until they are replaced.
-        if (getProgress().getStage() == Stage.ROLLING) {
-            next.addOutgoing(version);
-        }
         int[] codePoints = reason.codePoints().limit(MAX_REASON_LENGTH).toArray();
         getProgress(next).setStage(Stage.HALTED).setHaltReason(new String(codePoints, 0, codePoints.length));
         return next.build();
     }
 
     private RolloutRecord recordProven(RolloutRecord.Builder next, ModelPolicy policy, Stage stage) {
-        List<ProvenVersion> others = RolloutRecords.retainProven(next.build(), other -> !other.equals(version))
-                .getProvenList();
-        next.clearProven().getActiveBuilder().setStage(stage);
-        others.stream()
-                .skip(Math.max(0, others.size() + 1 - MAX_PROVEN_VERSIONS))
-                .forEach(other -> next.addProven(other.toBuilder().clearSignature()));
-        ProvenVersion.Builder proven =
-                next.addProvenBuilder().setVersion(version).setMemoryDerived(policy.getMemoryDerived());
-        ModelSignature signature = history.findSignature(version);
-        if (signature != null && signature.getSerializedSize() <= MAX_SIGNATURE_BYTES) {
-            proven.setSignature(signature);
-        }
-        return next.build();
+        next.getActiveBuilder().setStage(stage);
+        return new ProvenVersions(history, policy).addVersion(next, version).build();
+    }
+
+    /** After an undo that needed a trial, the fallback is the version that the operator has rejected. */
+    private static RolloutRecord.Builder releaseFallback(RolloutRecord record) {
+        return RolloutRecords.retainProven(record, other -> !record.getUndone() || !other.equals(record.getFallback()))
+                .clearFallback();
     }
 }

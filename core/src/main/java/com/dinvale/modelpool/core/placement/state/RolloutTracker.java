@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
+import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
@@ -107,7 +108,7 @@ public final class RolloutTracker {
 
     public void updateRollout(ModelState model) {
         Rollout rollout = model.getRollout();
-        if (rollout.getPhase() == Rollout.Phase.COMPLETE) {
+        if (proposeProvenVersions(model) || rollout.getPhase() == Rollout.Phase.COMPLETE) {
             return;
         }
         ModelState parent = Objects.requireNonNull(state.findModel(model.getName()));
@@ -116,7 +117,7 @@ public final class RolloutTracker {
         RolloutRecord committed = ledger.findRecord(model.getName());
         if (committed == null) {
             RolloutRecord initial = InitialRecord.createRecord(
-                    policy, replicas.readyCounts(), model.getCanaryCount(), ledger.wasUndone(policy));
+                    policy, replicas.readyCounts(), model.getCanaryCount(), ledger.parseHistory(policy));
             // Only the workers can show that a rollout of an earlier release has completed.
             if (model.isHeldCanary()
                     || (initial.hasFallback()
@@ -127,11 +128,49 @@ public final class RolloutTracker {
             }
             applyRecord(model, initial);
         }
-        RolloutRecord next = rollout.proposeRecord(replicas, policy, state.getNanos());
+        RolloutRecord current = model.getHistory().getRecord();
+        RolloutRecord next =
+                rollout.isVerifying() ? current : rollout.proposeRecord(replicas, policy, state.getNanos());
         if (!next.equals(committed)) {
             proposals.put(model.getName(), new RolloutProposal(policy, committed, next));
         }
         logPhase(model);
+    }
+
+    /** Returns whether a change of the proven versions has been proposed. The stage waits for that. */
+    private boolean proposeProvenVersions(ModelState model) {
+        RolloutRecord committed = ledger.findRecord(model.getName());
+        if (model.isHeldCanary() || committed == null) {
+            return false;
+        }
+        ProvenVersions proven = new ProvenVersions(model.getHistory(), model.getPolicy());
+        RolloutRecord next = model.getRollout().isVerifying()
+                ? proven.verifyNextVersion(isFallbackUnloadable(model))
+                : proven.applyOutcomes();
+        if (next.equals(committed)) {
+            return false;
+        }
+        proposals.put(model.getName(), new RolloutProposal(model.getPolicy(), committed, next));
+        return true;
+    }
+
+    /** A failed fetch says nothing about a version, nor does a lack of capacity that the active one would meet too. */
+    private boolean isFallbackUnloadable(ModelState model) {
+        PlacementEvent failure = model.findLastFailure();
+        return (model.isFailingToLoad(state.getNanos())
+                        && failure != null
+                        && !failure.cause().equals(EventLog.formatKeyword(ReplicaFailure.Kind.FETCH_FAILED)))
+                || (lacksCapacity(model)
+                        && (model.getMemoryBytes() > model.getPolicy().getMemoryBytes()
+                                || !model.getRollout()
+                                        .getSafeVersion()
+                                        .getRuntime()
+                                        .equals(model.getPolicy().getRuntime())));
+    }
+
+    private static boolean lacksCapacity(ModelState model) {
+        return Stream.of(Purpose.RESERVE, Purpose.DEMAND)
+                .anyMatch(purpose -> model.getPendingCause(purpose) == PendingCause.NO_CAPACITY);
     }
 
     /** {@code parent} is the model itself, unless that is a held canary. */
@@ -149,12 +188,7 @@ public final class RolloutTracker {
         }
         List<Replica> serving = state.selectReplicas(parent, Replica::isInService);
         boolean unloadable = serving.stream().noneMatch(Replica::isReady)
-                && (parent.isFailingToLoad(nowNanos)
-                        || (serving.isEmpty()
-                                && Stream.of(Purpose.RESERVE, Purpose.DEMAND)
-                                        .anyMatch(purpose ->
-                                                parent.getPendingCause(purpose) == PendingCause.NO_CAPACITY)));
-
+                && (parent.isFailingToLoad(nowNanos) || (serving.isEmpty() && lacksCapacity(parent)));
         return new Rollout.Observation(
                 readyCounts,
                 soakNanos,
@@ -223,10 +257,12 @@ public final class RolloutTracker {
         RolloutRecord record = model.getHistory().getRecord();
         ReplicaVersion active = record.getActive().getVersion();
         Stage stage = record.getActive().getStage();
-        ModelRouting.Builder routing = ModelRouting.newBuilder()
-                .setModel(model.getName())
-                .setTerm(term)
-                .addAllServing(model.getHistory().getServingVersions());
+        ModelRouting.Builder routing =
+                ModelRouting.newBuilder().setModel(model.getName()).setTerm(term);
+        if (model.getRollout().isVerifying()) {
+            return routing.setSuspended(true);
+        }
+        routing.addAllServing(model.getHistory().getServingVersions());
         if (record.hasFallback() && (stage == Stage.TRIAL || model.getRollout().isServing(active))) {
             routing.setCandidate(active);
         }

@@ -10,8 +10,10 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class VersionHistory {
     private final Map<ReplicaVersion, ModelSignature> signatures = new HashMap<>();
     private final Map<String, DigestStatistics> statisticsByDigest = new HashMap<>();
+    /** The next two have the versions as gateways report them. */
+    private final Set<ReplicaVersion> versionsWithResult = new HashSet<>();
+
+    private final Map<ReplicaVersion, Long> errorCountsByVersion = new HashMap<>();
     private final DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
     private final DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
     private RolloutRecord record = RolloutRecord.getDefaultInstance();
@@ -51,6 +57,8 @@ final class VersionHistory {
 
     void retainVersions(Predicate<ReplicaVersion> approved) {
         signatures.keySet().removeIf(approved.negate());
+        versionsWithResult.removeIf(approved.negate());
+        errorCountsByVersion.keySet().removeIf(approved.negate());
     }
 
     void recordSignature(ReplicaVersion version, ModelSignature signature) {
@@ -65,14 +73,31 @@ final class VersionHistory {
     }
 
     /** {@code underEvaluation} keeps the outcomes out of the baseline against which a new version is judged. */
-    void recordOutcomes(DigestOutcomes outcomes, boolean underEvaluation, long nowNanos) {
+    void recordOutcomes(ReplicaVersion reported, DigestOutcomes outcomes, boolean underEvaluation, long nowNanos) {
+        int errorCount = Evaluation.countErrors(outcomes);
+        if (outcomes.getResultCount() > 0) {
+            versionsWithResult.add(reported);
+        } else {
+            errorCountsByVersion.merge(reported, (long) errorCount, Long::sum);
+        }
         statisticsByDigest.put(
                 outcomes.getDigest(), getStatistics(outcomes.getDigest()).addOutcomes(outcomes));
         if (!underEvaluation) {
-            int errorCount = Evaluation.countErrors(outcomes);
             baselineErrors.addCount(errorCount, nowNanos);
             baselineRequests.addCount(errorCount + outcomes.getResultCount(), nowNanos);
         }
+    }
+
+    boolean hasResult(ReplicaVersion version) {
+        return versionsWithResult.stream().anyMatch(reported -> RolloutRecords.matchesVersion(reported, version));
+    }
+
+    /** Returns whether the version has given no result, and more errors than chance explains. */
+    boolean hasOnlyFailed(ReplicaVersion version) {
+        return !hasResult(version)
+                && errorCountsByVersion.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue() >= PlacementThresholds.LOADS.failureCount()
+                                && RolloutRecords.matchesVersion(entry.getKey(), version));
     }
 
     DigestStatistics getStatistics(String digest) {

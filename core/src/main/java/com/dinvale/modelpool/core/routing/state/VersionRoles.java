@@ -31,6 +31,9 @@ public record VersionRoles(ModelPolicy policy, @Nullable ModelRouting routing) {
         if (routing == null) {
             return held ? Role.HELD : Role.SERVING;
         }
+        if (routing.getSuspended()) {
+            return Role.NONE;
+        }
         if (listServing().stream().anyMatch(serving -> RolloutRecords.matchesVersion(version, serving))) {
             return Role.SERVING;
         }

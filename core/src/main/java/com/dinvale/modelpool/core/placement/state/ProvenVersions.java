@@ -1,0 +1,94 @@
+package com.dinvale.modelpool.core.placement.state;
+
+import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ProvenVersion;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.List;
+
+/** Changes the proven versions of one model's record by the evidence in {@code history}. */
+record ProvenVersions(VersionHistory history, ModelPolicy policy) {
+    private static final int MAX_PROVEN_VERSIONS = 8;
+    private static final int MAX_SIGNATURE_BYTES = 4096;
+
+    /** Makes {@code version} the latest proven one of {@code next}, unless it has only failed. */
+    RolloutRecord.Builder addVersion(RolloutRecord.Builder next, ReplicaVersion version) {
+        if (history.hasOnlyFailed(version)) {
+            return next;
+        }
+        ProvenVersion known = RolloutRecords.findLastProven(next.build(), version::equals);
+        List<ProvenVersion> others = RolloutRecords.retainProven(next.build(), other -> !other.equals(version))
+                .getProvenList();
+        next.clearProven();
+        others.stream()
+                .skip(Math.max(0, others.size() + 1 - MAX_PROVEN_VERSIONS))
+                .forEach(other -> next.addProven(other.toBuilder().clearSignature()));
+        ProvenVersion.Builder proven = next.addProvenBuilder()
+                .setVersion(version)
+                .setMemoryDerived(policy.getMemoryDerived())
+                .setUnconfirmed(!history.hasResult(version) && (known == null || known.getUnconfirmed()));
+        ModelSignature signature = history.findSignature(version);
+        if (signature != null && signature.getSerializedSize() <= MAX_SIGNATURE_BYTES) {
+            proven.setSignature(signature);
+        }
+        return next;
+    }
+
+    /** Returns the record after the first outcomes of the versions that were proven without a request. */
+    RolloutRecord applyOutcomes() {
+        RolloutRecord record = history.getRecord();
+        ReplicaVersion active = record.getActive().getVersion();
+        for (int index = 0; index < record.getProvenCount(); index++) {
+            ProvenVersion proven = record.getProven(index);
+            if (proven.getUnconfirmed() && history.hasResult(proven.getVersion())) {
+                return record.toBuilder()
+                        .setProven(index, proven.toBuilder().clearUnconfirmed())
+                        .build();
+            }
+            if (proven.getUnconfirmed() && history.hasOnlyFailed(proven.getVersion())) {
+                RolloutRecord next = record.toBuilder().removeProven(index).build();
+                ProvenVersion earlier = RolloutRecords.findLastProven(next, version -> !version.equals(active));
+                return earlier != null && record.getFallback().equals(proven.getVersion())
+                        ? next.toBuilder().setFallback(earlier.getVersion()).build()
+                        : next;
+            }
+        }
+        return record.getActive().getStage() == Stage.COMPLETE
+                        && RolloutRecords.findLastProven(record, active::equals) == null
+                        && history.hasResult(active)
+                ? addVersion(record.toBuilder(), active).build()
+                : record;
+    }
+
+    /**
+     * Returns the record after the verdict on its first unverified version, or the same record while there is none. The
+     * version is proven if it loads, and breaks no client of the proven one before it.
+     */
+    RolloutRecord verifyNextVersion(boolean unloadable) {
+        RolloutRecord record = history.getRecord();
+        ModelSignature signature = history.findSignature(record.getFallback());
+        if (signature == null && !unloadable) {
+            return record;
+        }
+        ProvenVersion earlier = RolloutRecords.findLastProven(record, _ -> true);
+        ModelSignature expected = earlier == null ? null : history.findSignature(earlier.getVersion());
+        RolloutRecord.Builder next = record.toBuilder();
+        if (earlier != null && expected == null) {
+            // The record lacks that signature, and only an earlier leader has seen it.
+            return next.removeProven(next.getProvenCount() - 1)
+                    .setFallback(earlier.getVersion())
+                    .clearUnverified()
+                    .addUnverified(earlier.getVersion())
+                    .addAllUnverified(record.getUnverifiedList())
+                    .build();
+        }
+        if (signature != null && (expected == null || SignatureCheck.findBreakingChange(expected, signature) == null)) {
+            addVersion(next, record.getFallback());
+        }
+        return RolloutRecords.setUnverified(next, record.getUnverifiedList().subList(1, record.getUnverifiedCount()))
+                .build();
+    }
+}
