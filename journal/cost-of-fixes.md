@@ -15,8 +15,28 @@
 | Invoices at 90% after, s | 8, 7, 7 | 11, 8, never | 9, 9, 7 | 9, 8, 9 |
 | Peak PSS, GiB | 34.7, 34.7, 34.9 | 37.8, 37.9, 38.3 | 34.7, 34.7, 34.6 | 37.6, 38.5, 38.0 |
 
-Memory rose by about a tenth; it was not separated by role.
+Memory rose by about a tenth.
 
 Seed 11 of ea2f241 stalled every model in second 19, just after the faults, without stolen CPU time. The generator was late too,
 with a lag of 17.6 ms at p99 instead of 2. That run was the first to use 3 GiB more of the machine's memory, so the host's page faults
 are suspected. It did not recur in the second series, but the code differs too, so the cause is not established.
+
+## With TLS, through the proxy
+
+`benchmarks/dense/run.py month-end-production --scale 0.25`, with 100 workers on the same kind of machine, and 100 GiB of memory touched
+first. The commits ran alternately; a cell gives seeds 21, 22 and 23.
+
+| | fb3a3fd | c860603 |
+|---|---|---|
+| Stolen cores | 1.5, 0.3, 0 | 0, 0, 0 |
+| Violated promises | None | None |
+| Goals met, of 7 | 4, 7, 7 | 7, 7, 7 |
+| Receipt p99, ms | 52.8, 42.3, 39.5 | 40.3, 40.9, 40.4 |
+| Its worst second, ms | 104, 68, 65 | 54, 77, 70 |
+| Gateway CPU time per attempt, µs | 1,152, 1,084, 915 | 1,041, 1,041, 1,029 |
+| PSS of a worker's model processes, MiB | 50.4, 50.5, 50.2 | 55.7, 55.6, 55.9 |
+| PSS of a worker, MiB | 53.4, 53.4, 53.5 | 55.2, 55.3, 55.3 |
+| Peak PSS, GiB | 12.2 | 13.0 |
+
+Most of the added memory is in the model processes. Only seed 23 ran without stolen time on both commits. There the fixes cost
+0.9 ms at p99 and 12% of the gateways' CPU time; one pair does not establish either.
