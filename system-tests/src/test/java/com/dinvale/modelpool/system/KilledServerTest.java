@@ -47,7 +47,7 @@ class KilledServerTest {
     void clientOfAKilledGatewayGetsAReply() {
         try (TestCluster cluster = new TestCluster(directory, ClusterSpec.createSmall(1, 1, 1))) {
             cluster.applyPool("models: [{name: hold, deadline: 600s, approved_digests: ['"
-                    + cluster.pushModel("hold", 60_000, 0) + "'], quota: {rate: 100}, reserve: {replicas: 1}}]");
+                    + cluster.pushModel("hold", 20_000, 0) + "'], quota: {rate: 100}, reserve: {replicas: 1}}]");
             TestCluster.waitUntil(
                     "the model",
                     () -> Stream.of("/v2/health/ready", "/v2/models/hold/ready")
