@@ -7,9 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Injects random faults, each of which ends after a random time, or when {@link #endFaults} is called. */
 final class FaultInjector {
@@ -113,13 +111,37 @@ final class FaultInjector {
         world.traceEvent(() -> "blocked the gateways from the controllers");
         changeBlocks(world.controllers, gateways, BOTH_DIRECTIONS, 1);
         stopped.forEach(Node::killProcess);
-        scheduleRepair(REMOVABLE_NANOS, () -> stopped.forEach(this::forceRemoval));
+        scheduleRepair(REMOVABLE_NANOS, () -> forceRemoval(stopped));
         long restartNanos = REMOVABLE_NANOS + 100 * World.MILLISECOND;
         scheduleRepair(restartNanos, () -> stopped.forEach(this::startNode));
         scheduleRepair(restartNanos + world.random.nextLong(4 * World.SECOND), () -> {
             changeBlocks(world.controllers, gateways, BOTH_DIRECTIONS, -1);
             partitionNodes(stopped, world.nodes);
             operator.revokeKey();
+        });
+    }
+
+    /** Behind a partition, each gateway in turn is stopped, declared stopped and restarted. */
+    void injectRollingRemoval(Operator operator) {
+        faultCount++;
+        List<GatewayNode> removed =
+                List.copyOf(world.gateways.subList(world.random.nextInt(world.gateways.size()), world.gateways.size()));
+        List<Node> rest =
+                world.nodes.stream().filter(node -> !removed.contains(node)).toList();
+        world.traceEvent(() -> "blocked the last " + removed.size() + " gateways");
+        changeBlocks(removed, rest, BOTH_DIRECTIONS, 1);
+        long delayNanos = REMOVABLE_NANOS;
+        for (GatewayNode gateway : removed) {
+            scheduleRepair(delayNanos, () -> {
+                gateway.killProcess();
+                forceRemoval(List.of(gateway));
+                scheduleRepair(100 * World.MILLISECOND, () -> startNode(gateway));
+            });
+            delayNanos += world.random.nextLong(2 * World.SECOND);
+        }
+        scheduleRepair(delayNanos, () -> {
+            operator.revokeKey();
+            scheduleRepair(() -> changeBlocks(removed, rest, BOTH_DIRECTIONS, -1));
         });
     }
 
@@ -145,12 +167,7 @@ final class FaultInjector {
                 .map(state -> state.member().getId())
                 .filter(id -> !world.gateways.contains(world.gatewaysById.get(id)))
                 .toList();
-        // As in forceRemoval, the operator does not act while a gateway that the leader takes for stopped runs.
-        if (leader.listGateways().stream()
-                .noneMatch(state ->
-                        state.isRemovable() && !ids.contains(state.member().getId()))) {
-            ids.forEach(leader::forceRemoval);
-        }
+        leader.forceRemoval(ids);
         return ids.isEmpty();
     }
 
@@ -195,19 +212,13 @@ final class FaultInjector {
         }
     }
 
-    /** The operator checks that {@code gateway}, and those that were declared stopped before, do not run at that moment. */
-    private void forceRemoval(GatewayNode gateway) {
+    /** The operator checks only that {@code gateways} do not run at the moment of the command. */
+    private void forceRemoval(List<GatewayNode> gateways) {
         Leader leader = world.log.getLeader();
         if (leader != null && leader.process.node.isRunning()) {
-            leader.forceRemoval(gateway.id, () -> {
+            leader.forceRemoval(gateways.stream().map(gateway -> gateway.id).toList(), () -> {
                 declarationEndNanos = world.getNanos() + COMMIT_NANOS;
-                Policy policy = leader.getPolicy();
-                return Stream.concat(policy.getGatewaysList().stream(), policy.getPreviousGatewaysList().stream())
-                        .filter(member ->
-                                member.getDeclaredStopped() || member.getId().equals(gateway.id))
-                        .allMatch(member -> Objects.requireNonNull(world.gatewaysById.get(member.getId()))
-                                        .getProcess()
-                                == null);
+                return gateways.stream().allMatch(gateway -> gateway.getProcess() == null);
             });
         }
     }
@@ -242,7 +253,7 @@ final class FaultInjector {
         }
         scheduleRepair(() -> {
             killNode(gateway);
-            world.time.schedule(REMOVABLE_NANOS, () -> forceRemoval(gateway));
+            world.time.schedule(REMOVABLE_NANOS, () -> forceRemoval(List.of(gateway)));
         });
     }
 

@@ -109,15 +109,15 @@ final class Leader implements PolicyLog, LeaderHost {
         return authority.listGateways();
     }
 
-    void forceRemoval(String gatewayId) {
-        forceRemoval(gatewayId, () -> true);
+    void forceRemoval(List<String> gatewayIds) {
+        forceRemoval(gatewayIds, () -> true);
     }
 
-    /** Forces the removal of {@code gatewayId} if the API would allow it, and {@code precondition} holds just before the commit. */
-    void forceRemoval(String gatewayId, BooleanSupplier precondition) {
-        UnaryOperator<Policy> removal = authority.createForcedRemoval(gatewayId);
+    /** Forces the removal of {@code gatewayIds} if the API would allow it, and {@code precondition} holds just before the commit. */
+    void forceRemoval(List<String> gatewayIds, BooleanSupplier precondition) {
+        UnaryOperator<Policy> removal = authority.createForcedRemoval(gatewayIds);
         updatePolicy(
-                "forced the removal of " + gatewayId,
+                "forced the removal of " + gatewayIds,
                 policy -> precondition.getAsBoolean() ? removal.apply(policy) : policy,
                 _ -> {});
     }

@@ -180,6 +180,9 @@ public final class Simulation {
             if (world.drawChance(0.001)) {
                 faults.injectRestartDuringRemoval(operator);
             }
+            if (world.drawChance(0.001)) {
+                faults.injectRollingRemoval(operator);
+            }
             if (world.drawChance(replacementChance)) {
                 faults.replaceGateway();
             }

@@ -43,8 +43,8 @@ class GatewayMembershipTest {
     }
 
     private void forceRemovals(List<GatewayNode> gateways) {
-        gateways.forEach(
-                gateway -> Objects.requireNonNull(world.log.getLeader()).forceRemoval(gateway.id));
+        Objects.requireNonNull(world.log.getLeader())
+                .forceRemoval(gateways.stream().map(gateway -> gateway.id).toList());
         world.time.advanceBy(100 * MILLISECOND);
     }
 
@@ -193,7 +193,6 @@ class GatewayMembershipTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-restart-during-forced-removal.md", message = "violation after the last removal")
     void forcedRemovalOfTheLastWitnessWaitsForGatewaysThatHaveRestarted() {
         startPool(3);
         List<GatewayNode> restarted = world.gateways.subList(1, 3);
@@ -214,6 +213,34 @@ class GatewayMembershipTest {
             assertThat(violation).hasMessageContaining("holds a lease");
         }
         assertThat(violation).as("violation after the last removal").isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2", "3, 2", "3, 3", "5, 3", "5, 4"})
+    void gatewaysThatWereNeverStoppedTogetherAreWaitedFor(int gatewayCount, int removedCount) {
+        startPool(gatewayCount);
+        List<GatewayNode> removed = world.gateways.subList(0, removedCount);
+        changeBlocks(
+                removed,
+                world.nodes.stream().filter(node -> !removed.contains(node)).toList(),
+                1);
+        world.time.advanceBy(6 * SECOND);
+        for (GatewayNode gateway : removed) {
+            gateway.killProcess();
+            forceRemovals(List.of(gateway));
+            gateway.startProcess();
+            world.time.advanceBy(3 * SECOND);
+        }
+
+        assertThat(revokeWithin(60 * SECOND)).isFalse();
+        assertThat(removed).allMatch(GatewayNode::hasLease);
+
+        removed.forEach(Node::killProcess);
+        forceRemovals(removed);
+        removed.forEach(Node::startProcess);
+        assertThat(revokeWithin(SECOND)).isTrue();
+        world.time.advanceBy(10 * SECOND);
+        assertThat(removed).noneMatch(GatewayNode::hasLease);
     }
 
     @Test

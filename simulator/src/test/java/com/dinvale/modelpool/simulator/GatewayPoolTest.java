@@ -247,10 +247,7 @@ class GatewayPoolTest {
 
         assertThat(revokeWithin(40 * SECOND)).isFalse();
         assertThat(offerRequests(world.gateways.getLast(), 200, 4)).isBetween(100L, 110L);
-        world.gateways
-                .subList(0, 3)
-                .forEach(
-                        gateway -> Objects.requireNonNull(world.log.getLeader()).forceRemoval(gateway.id));
+        Objects.requireNonNull(world.log.getLeader()).forceRemoval(List.of("gateway-0", "gateway-1", "gateway-2"));
         assertThat(revokeWithin(SECOND)).isTrue();
         assertThat(listRegisteredIds()).containsExactly("gateway-3");
     }
@@ -269,14 +266,14 @@ class GatewayPoolTest {
         }
         assertThat(revokeWithin(8 * SECOND)).isFalse();
         removed.killProcess();
-        Objects.requireNonNull(world.log.getLeader()).forceRemoval(removed.id);
+        Objects.requireNonNull(world.log.getLeader()).forceRemoval(List.of(removed.id));
 
         world.time.advanceBy(3 * SECOND);
         assertThat(stale.hasLease()).isTrue();
         world.time.advanceBy(10 * SECOND);
         assertThat(world.checker.acknowledgementCount).isEqualTo(1);
         stale.killProcess();
-        Objects.requireNonNull(world.log.getLeader()).forceRemoval(stale.id);
+        Objects.requireNonNull(world.log.getLeader()).forceRemoval(List.of(removed.id, stale.id));
         world.time.advanceBy(SECOND);
         assertThat(world.checker.acknowledgementCount).isEqualTo(2);
     }

@@ -228,8 +228,10 @@ class CoordinationTest {
                             .status())
                     .isEqualTo(503);
             assertThat(removeGateway("gateway-0", false)).isEqualTo(409);
-            stopped.forEach(gateway ->
-                    TestCluster.waitUntil("the removal of " + gateway, () -> removeGateway(gateway, true) != 409));
+            TestCluster.waitUntil("the declaration of gateway-0", () -> removeGateway("gateway-0", true) != 409);
+            assertThat(removeGateway("gateway-1", true)).isEqualTo(409);
+            cluster.runCommand("gateways", "remove", "gateway-0", "gateway-1", "--force")
+                    .requireSuccess();
             waitForResult("gateway-2", replaceDigest(1000, 250));
             TestCluster.waitUntil(
                     "only gateway-2 in the list",

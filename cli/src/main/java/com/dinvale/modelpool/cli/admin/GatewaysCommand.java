@@ -1,6 +1,8 @@
 package com.dinvale.modelpool.cli.admin;
 
 import com.dinvale.modelpool.client.admin.AdminClient;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -9,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 /** Shows and removes the registered gateways. */
 @Command(
         name = "gateways",
-        description = "Show the registered gateways, or force the removal of a dead one.",
+        description = "Show the registered gateways, or force the removal of dead ones.",
         subcommands = {GatewaysCommand.ListAll.class, GatewaysCommand.Remove.class})
 public final class GatewaysCommand extends AdminCommand {
     @Override
@@ -38,26 +40,26 @@ public final class GatewaysCommand extends AdminCommand {
         }
     }
 
-    @Command(name = "remove", description = "Remove a dead gateway when too few are left to do so automatically.")
+    @Command(name = "remove", description = "Remove dead gateways when too few are left to do so automatically.")
     static final class Remove extends AdminCommand {
-        @Parameters(paramLabel = "ID")
-        String id = "";
+        @Parameters(paramLabel = "ID", arity = "1..*", description = "Every dead gateway.")
+        List<String> ids = new ArrayList<>();
 
         @Option(
                 names = "--force",
                 description =
-                        "Declare that its process has stopped. It must stay stopped until it has left the list, which it does once the others have confirmed.")
+                        "Declare that all their processes are stopped now. They leave the list once every other gateway has confirmed.")
         boolean force;
 
         @Override
         protected void runCommand(AdminClient client) {
             JsonNode result = client.sendRequest(
-                            "DELETE", "/v1/gateways/" + encodeUriPart(id) + "?force=" + force, null)
+                            "DELETE", "/v1/gateways/" + encodeUriPart(String.join(",", ids)) + "?force=" + force, null)
                     .requireSuccess();
             printResult(
                     result,
-                    "Revision " + result.path("revision").asLong() + " declares " + id
-                            + " stopped. Keep it stopped until 'modelpool gateways' no longer lists it.");
+                    "Revision " + result.path("revision").asLong() + " declares " + String.join(", ", ids)
+                            + " stopped. If 'modelpool gateways' keeps listing dead gateways, name all of them in one command.");
         }
     }
 }

@@ -59,7 +59,7 @@ public final class FenceService implements LeaderService {
     @Override
     public void registerRoutes(AdminRoutes routes) {
         routes.addRoute("GET", "/v1/gateways", _ -> CompletableFuture.completedFuture(listGateways()));
-        routes.addRoute("DELETE", "/v1/gateways/{id}", this::removeGateway);
+        routes.addRoute("DELETE", "/v1/gateways/{ids}", this::removeGateways);
     }
 
     private GatewayList listGateways() {
@@ -78,8 +78,33 @@ public final class FenceService implements LeaderService {
                         .toList());
     }
 
-    private CompletableFuture<Map<String, Long>> removeGateway(AdminRequest request) {
-        String id = request.getParameter("id");
+    private CompletableFuture<Map<String, Long>> removeGateways(AdminRequest request) {
+        List<String> ids = List.of(request.getParameter("ids").split(",", -1));
+        ids.forEach(this::checkRemovable);
+        if (!request.hasFlag("force")) {
+            throw new AdminException(
+                    409,
+                    "gateway '" + ids.getFirst() + "' is silent, and is removed automatically if at least half of the"
+                            + " gateways are reachable; otherwise make sure that the processes of all silent gateways have stopped,"
+                            + " name them together, and pass force");
+        }
+        List<String> omittedIds = authority.listOmittedIds(ids);
+        if (!omittedIds.isEmpty()) {
+            throw new AdminException(
+                    409,
+                    "the gateways " + omittedIds
+                            + " may have restarted since they were declared stopped; make sure that"
+                            + " all of these are stopped at the same time, and run: modelpool gateways remove "
+                            + String.join(" ", omittedIds) + " " + String.join(" ", ids) + " --force");
+        }
+        return context.updatePolicy(
+                        request.author(),
+                        "gateways: forced the removal of " + String.join(", ", ids),
+                        authority.createForcedRemoval(ids))
+                .thenApply(policy -> Map.of("revision", policy.getRevision()));
+    }
+
+    private void checkRemovable(String id) {
         LeaseAuthority.GatewayState state = authority
                 .findGateway(id)
                 .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
@@ -89,15 +114,6 @@ public final class FenceService implements LeaderService {
                     "gateway '" + id + "' was heard " + state.silenceNanos() / 1_000_000 + " ms ago; stop it, and wait "
                             + LeaseTiming.LEASE_NANOS / 1_000_000 + " ms for its lease to end");
         }
-        if (!request.hasFlag("force")) {
-            throw new AdminException(
-                    409,
-                    "gateway '" + id + "' is silent, and is removed automatically if at least half of the"
-                            + " gateways are reachable; otherwise make sure that its process has stopped, and pass force");
-        }
-        return context.updatePolicy(
-                        request.author(), "gateways: forced the removal of " + id, authority.createForcedRemoval(id))
-                .thenApply(policy -> Map.of("revision", policy.getRevision()));
     }
 
     @Override

@@ -32,6 +32,15 @@ public final class GatewayMembers {
                 && matchesProcess(first, second.getLinkAddress(), second.getStorageId());
     }
 
+    /** Returns whether one declaration on which a fence may rely covers both members. */
+    static boolean areDeclaredTogether(GatewayMember first, GatewayMember second) {
+        return first.getDeclaredRevision() != 0 && first.getDeclaredRevision() == second.getDeclaredRevision();
+    }
+
+    static boolean containsGateway(List<GatewayMember> members, GatewayMember gateway) {
+        return members.stream().anyMatch(member -> isSameGateway(member, gateway));
+    }
+
     public static List<GatewayMember> listVoters(List<GatewayMember> members) {
         return members.stream().filter(member -> !member.getNonvoting()).toList();
     }

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,13 +75,22 @@ final class GatewayRegistry {
         return next.build();
     }
 
-    static Policy declareStopped(Policy policy, List<GatewayMember> stopped) {
+    static Policy declareStopped(Policy policy, long fencedRevision, List<GatewayMember> stopped) {
+        // A gateway whose removal is not fenced can help the stopped ones to catch up, and will not be there to report
+        // it.
+        boolean allCanConfirm = RevocationFence.listUnfencedMembers(policy, fencedRevision).stream()
+                .allMatch(member -> GatewayMembers.containsGateway(policy.getGatewaysList(), member)
+                        || GatewayMembers.containsGateway(stopped, member));
         Policy.Builder next = policy.toBuilder();
-        Stream.concat(next.getGatewaysBuilderList().stream(), next.getPreviousGatewaysBuilderList().stream())
-                .filter(member ->
-                        stopped.stream().anyMatch(other -> GatewayMembers.isSameGateway(member.build(), other)))
-                .forEach(member -> member.setDeclaredStopped(true).setDeclaredRevision(policy.getRevision() + 1));
+        markStopped(next.getGatewaysBuilderList(), stopped, allCanConfirm ? policy.getRevision() + 1 : 0);
+        markStopped(next.getPreviousGatewaysBuilderList(), stopped, policy.getRevision() + 1);
         return next.build();
+    }
+
+    private static void markStopped(List<GatewayMember.Builder> members, List<GatewayMember> stopped, long revision) {
+        members.stream()
+                .filter(member -> GatewayMembers.containsGateway(stopped, member.build()))
+                .forEach(member -> member.setDeclaredStopped(true).setDeclaredRevision(revision));
     }
 
     private void updateLiveness(Policy policy) {
@@ -121,11 +128,23 @@ final class GatewayRegistry {
         return record != null && clock.getNanos() - record.lastHeardNanos < THRESHOLDS.silenceNanos();
     }
 
-    private boolean canFence(List<GatewayMember> members) {
-        Predicate<GatewayMember> isLive = member -> isLive(GatewayRecord.findRecord(records, member));
+    boolean hasLiveBlockingSet(List<GatewayMember> members) {
         List<GatewayMember> voters = GatewayMembers.listVoters(members);
-        return voters.stream().filter(isLive).count() >= Math.max(1, Quorums.getBlockingSize(voters.size()))
-                || members.stream().allMatch(isLive.or(member -> member.getDeclaredStopped() && !isDisputed(member)));
+        return voters.size() - listSilentMembers(voters).size() >= Math.max(1, Quorums.getBlockingSize(voters.size()));
+    }
+
+    private List<GatewayMember> listSilentMembers(List<GatewayMember> members) {
+        return members.stream()
+                .filter(member -> !isLive(GatewayRecord.findRecord(records, member)))
+                .toList();
+    }
+
+    private boolean canFence(List<GatewayMember> members) {
+        List<GatewayMember> silent = listSilentMembers(members);
+        return hasLiveBlockingSet(members)
+                || silent.stream()
+                        .allMatch(member ->
+                                GatewayMembers.areDeclaredTogether(member, silent.getFirst()) && !isDisputed(member));
     }
 
     private List<GatewayMember> planGateways(Policy policy) {

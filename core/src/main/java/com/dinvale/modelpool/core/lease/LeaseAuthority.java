@@ -105,7 +105,7 @@ public final class LeaseAuthority {
         Policy policy = log.getPolicy();
         List<GatewayMember> members = new ArrayList<>();
         for (GatewayMember member : RevocationFence.listUnfencedMembers(policy, log.getFencedRevision())) {
-            if (members.stream().noneMatch(other -> GatewayMembers.isSameGateway(member, other))) {
+            if (!GatewayMembers.containsGateway(members, member)) {
                 members.add(
                         registry.isDisputed(member)
                                 ? member.toBuilder().setDeclaredStopped(false).build()
@@ -114,7 +114,7 @@ public final class LeaseAuthority {
         }
         return members.stream()
                 .sorted(Comparator.comparing(GatewayMember::getId))
-                .map(member -> new GatewayState(member, getAppliedRevision(member), registry.getSilenceNanos(member)))
+                .map(this::createState)
                 .toList();
     }
 
@@ -126,15 +126,35 @@ public final class LeaseAuthority {
     }
 
     /**
-     * Returns the change that declares the removable gateways with {@code gatewayId} stopped, so that no fence waits for
-     * them once all others have confirmed. Safe only if they, and those declared before, are stopped when it is committed.
+     * Returns the change that declares the removable gateways with {@code gatewayIds} stopped, so that no fence waits for
+     * them once all others have confirmed. Safe only if all of them are stopped when it is committed.
      */
-    public UnaryOperator<Policy> createForcedRemoval(String gatewayId) {
+    public UnaryOperator<Policy> createForcedRemoval(List<String> gatewayIds) {
         List<GatewayMember> stopped = listGateways().stream()
-                .filter(state -> state.member().getId().equals(gatewayId) && state.isRemovable())
+                .filter(state -> gatewayIds.contains(state.member().getId()) && state.isRemovable())
                 .map(GatewayState::member)
                 .toList();
-        return policy -> GatewayRegistry.declareStopped(policy, stopped);
+        return policy -> GatewayRegistry.declareStopped(policy, log.getFencedRevision(), stopped);
+    }
+
+    /** Returns the gateways of earlier forced removals without which one of {@code gatewayIds} would have no effect. */
+    public List<String> listOmittedIds(List<String> gatewayIds) {
+        Policy policy = log.getPolicy();
+        List<GatewayMember> members = RevocationFence.isGatewayChangePending(policy, log.getFencedRevision())
+                ? policy.getPreviousGatewaysList()
+                : policy.getGatewaysList();
+        return registry.hasLiveBlockingSet(members)
+                ? List.of()
+                : members.stream()
+                        .filter(member -> member.getDeclaredStopped()
+                                && createState(member).isRemovable())
+                        .map(GatewayMember::getId)
+                        .filter(id -> !gatewayIds.contains(id))
+                        .toList();
+    }
+
+    private GatewayState createState(GatewayMember member) {
+        return new GatewayState(member, getAppliedRevision(member), registry.getSilenceNanos(member));
     }
 
     /** Answers the renewals that have arrived with one linearizable read, which starts after all of them. */

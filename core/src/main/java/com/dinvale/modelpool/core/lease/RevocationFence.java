@@ -130,10 +130,14 @@ final class RevocationFence {
                 && (record == null || atNanos - record.lastHeardNanos > LeaseTiming.LEASE_NANOS);
     }
 
-    /** Whether each of {@code members} that runs has applied the declaration, and has not heard {@code declared} since. */
+    /**
+     * Whether each of {@code members} was stopped together with {@code declared}, or has applied the declaration and not
+     * heard {@code declared} since. Gateways that were stopped one after another may have caught up from each other.
+     */
     private boolean isDeclarationConfirmed(GatewayMember declared, List<GatewayMember> members, long atNanos) {
         return members.stream()
-                .filter(member -> !isPresumedStopped(member, atNanos))
+                .filter(member ->
+                        !(isPresumedStopped(member, atNanos) && GatewayMembers.areDeclaredTogether(member, declared)))
                 .allMatch(member -> {
                     GatewayRecord record = GatewayRecord.findRecord(records, member);
                     return record != null

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
         runProcess("second:1", 2);
         assertThat(fencedRevision).isZero();
 
-        updatePolicy("", authority.createForcedRemoval("gateway"), _ -> {});
+        updatePolicy("", authority.createForcedRemoval(List.of("gateway")), _ -> {});
         assertThat(policy.getGatewaysList()).noneMatch(GatewayMember::getDeclaredStopped);
         clock.advanceBy(SECOND);
 
