@@ -4,11 +4,13 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -21,6 +23,8 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +34,10 @@ import org.slf4j.LoggerFactory;
 
 /** One connection of the HTTP/1.1 server for health, metrics and the admin API. It handles one request at a time. */
 public final class HttpServer extends ChannelInboundHandlerAdapter {
-    private static final int MAX_CONNECTIONS = 512;
+    static final int MAX_CONNECTIONS = 512;
+
+    /** The path of a forced removal can have the ids of all gateways. */
+    private static final int MAX_REQUEST_LINE_BYTES = 36 << 10;
     /** Limit for receiving a request, handling it and writing its response. */
     private static final int REQUEST_TIMEOUT_SECONDS = 120;
 
@@ -38,50 +45,83 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
 
     private final HttpHandler handler;
     private final int maxBodyBytes;
+
+    /** The listener's connections, least recently used first. Confined to the event loop. */
+    private final SequencedMap<HttpServer, Channel> connections;
+
+    private boolean handlingCall;
     private @Nullable HttpRequest head;
     private @Nullable FullHttpResponse refusal;
     private @Nullable Future<?> timeout;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-    private HttpServer(HttpHandler handler, int maxBodyBytes) {
+    private HttpServer(HttpHandler handler, int maxBodyBytes, SequencedMap<HttpServer, Channel> connections) {
+        this.connections = connections;
         this.handler = handler;
         this.maxBodyBytes = maxBodyBytes;
     }
 
     public static Transport.Listener listen(
             Transport transport, Address address, int maxBodyBytes, HttpHandler handler) {
+        SequencedMap<HttpServer, Channel> connections = new LinkedHashMap<>();
         return transport.listen(
                 address,
                 TlsCredentials.Usage.HTTP_SERVER,
-                MAX_CONNECTIONS,
+                // Includes the connections in their TLS handshake.
+                2 * MAX_CONNECTIONS,
                 channel -> channel.pipeline()
                         .addLast(
-                                new HttpServerCodec(),
+                                new HttpServerCodec(
+                                        new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
                                 new FlowControlHandler(),
                                 new HttpServerKeepAliveHandler(),
                                 new HttpServerExpectContinueHandler(),
-                                new HttpServer(handler, maxBodyBytes)));
+                                new HttpServer(handler, maxBodyBytes, connections)));
     }
 
+    /** At the limit, closes the least recently used connection without a running call, so idle ones lock nobody out. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (!context.channel().isActive()) {
+            return;
+        }
         restartTimeout(context);
+        markUsed(context);
+        if (connections.size() > MAX_CONNECTIONS) {
+            connections.keySet().stream()
+                    .filter(connection -> !connection.handlingCall)
+                    .findFirst()
+                    .map(connections::remove)
+                    .ifPresent(Channel::close);
+        }
+    }
+
+    private void markUsed(ChannelHandlerContext context) {
+        if (context.channel().isActive()) {
+            connections.putLast(this, context.channel());
+        }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        connections.remove(this);
+        cancelTimeout();
+    }
+
+    private void cancelTimeout() {
         if (timeout != null) {
             timeout.cancel(false);
         }
     }
 
     private void restartTimeout(ChannelHandlerContext context) {
-        channelInactive(context);
+        cancelTimeout();
         timeout = context.executor().schedule(() -> context.close(), REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        markUsed(context);
         try {
             if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
                 context.writeAndFlush(HttpReply.createError(
@@ -148,6 +188,7 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
                     TlsCredentials.findPeerRole(context.channel()));
             body = new ByteArrayOutputStream();
             context.channel().config().setAutoRead(false);
+            handlingCall = true;
             CompletableFuture.completedFuture(call)
                     .thenCompose(handler::handleCall)
                     .exceptionally(cause -> {
@@ -158,7 +199,9 @@ public final class HttpServer extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+    private void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+        handlingCall = false;
+        markUsed(context);
         context.channel().config().setAutoRead(false);
         context.writeAndFlush(response)
                 .addListener(written -> context.executor()

@@ -11,9 +11,13 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -55,6 +59,25 @@ class HttpServerTest {
     @Test
     void malformedRequestGets400() throws IOException {
         assertThat(exchange("not http\r\n\r\n")).contains("400", "malformed HTTP request");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "GET /hea", "PUT /x HTTP/1.1\r\nContent-Length: 5\r\n\r\n", "GET /health HTTP/1.1\r\n\r\n"})
+    void idleConnectionsYieldToANewOne(String sentText) throws IOException {
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            while (idleSockets.size() < HttpServer.MAX_CONNECTIONS + 10) {
+                idleSockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+                idleSockets.getLast().getOutputStream().write(sentText.getBytes(UTF_8));
+            }
+
+            assertThat(exchange(LAST_REQUEST)).contains("{\"live\":true}");
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+        }
     }
 
     private String exchange(String requests) throws IOException {
