@@ -112,6 +112,11 @@ public final class GatewayCoordinator {
         return policy.getNewest();
     }
 
+    /** Whether this process has the last policy that its previous incarnation stored, or has caught up since. */
+    public boolean isResumed() {
+        return policy.isResumable();
+    }
+
     public QuotaManager getQuotas() {
         return quotas;
     }

@@ -295,6 +295,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
             return hello.toBuilder()
                     .setClusterId(getPolicy().getPolicy().getClusterId())
                     .setCaughtUp(coordinator.isCaughtUp())
+                    .setResumed(coordinator.isResumed())
                     .setPolicyVersion(PolicyLineage.getVersion(coordinator.getNewestPolicy()))
                     .build();
         }
