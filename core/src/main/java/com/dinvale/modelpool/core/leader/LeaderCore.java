@@ -93,7 +93,9 @@ public final class LeaderCore implements AutoCloseable {
 
             List<ModelRouting> routings = planner.getRollouts().listRoutings();
             if (!routings.isEmpty()) {
-                host.sendMessage(id, createRoutingMessage(routings).build());
+                ControllerMessage.Builder message = createRoutingMessage(routings);
+                message.getModelRoutingsBuilder().setLinkedWorkersRequested(planner.isDiscovering());
+                host.sendMessage(id, message.build());
             }
             host.sendMessage(
                     id,

@@ -162,10 +162,13 @@ public final class Planner {
         long termNanos = livenessClock.getNanos() - startNanos;
         lastDiscoveryNanos = discovering ? state.getNanos() : lastDiscoveryNanos;
         discovering = discovering && !isDiscoveryComplete(termNanos);
-        // A few late workers must not delay an acknowledged change. Surplus loads are cancelled when they report.
+        // Where no gateway lists the missing workers, surplus loads for a few of them are cancelled when they report.
+        int knownCount = state.getOccupancies().size() + state.getLateWorkers().getWorkerCount();
         if (discovering
                 && (termNanos < LIVENESS.discoveryNanos()
-                        || state.getOccupancies().size() < LIVENESS.minDiscoveredShare() * expectedWorkerCount)) {
+                        || (workers.isJoining()
+                                && termNanos < LIVENESS.maxDiscoveryNanos()
+                                && knownCount < LIVENESS.minDiscoveredShare() * expectedWorkerCount))) {
             return;
         }
         writer.startRound();
@@ -198,6 +201,9 @@ public final class Planner {
 
     /** Ends when workers have stopped joining, and either every reserve has been found or the rest had time to join. */
     private boolean isDiscoveryComplete(long termNanos) {
+        if (!state.getLateWorkers().isEmpty()) {
+            return false;
+        }
         if (workers.isJoining()) {
             return termNanos >= LIVENESS.maxDiscoveryNanos();
         }

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Reason;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.BlockedModel;
 import com.dinvale.modelpool.api.proto.BlockedModels;
+import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelRoutings;
@@ -132,6 +133,11 @@ public final class Router<P> {
             if (route != null) {
                 route.applyRouting(routing);
             }
+        }
+        if (routings.getLinkedWorkersRequested()) {
+            DemandReport.Builder report = DemandReport.newBuilder();
+            workers.forEach(worker -> worker.addLinkedWorker(report));
+            shared.host().reportDemand(report.build());
         }
     }
 

@@ -1,9 +1,12 @@
 package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
+import com.dinvale.modelpool.api.proto.LinkedWorker;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ModelSignature;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaCrash;
 import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
@@ -14,6 +17,7 @@ import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
+import com.dinvale.modelpool.core.routing.state.VersionRoles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +114,27 @@ public final class WorkerConnection<P> {
     /** Closes the link unless the worker answers a probe. */
     public void startLivenessCheck() {
         session.startLivenessCheck();
+    }
+
+    /** Describes the worker for a new leader, unless its table has not arrived. */
+    void addLinkedWorker(DemandReport.Builder report) {
+        ReplicaTable own = getOwnTable();
+        if (own == null) {
+            return;
+        }
+        LinkedWorker.Builder worker =
+                report.addLinkedWorkersBuilder().setWorkerId(workerId).setSlotCount(own.getSlotCount());
+        for (ReplicaStatus status : own.getReplicasList()) {
+            ModelRoute<P> route = routes.get(status.getModel());
+            if (route != null
+                    && status.getState() != ReplicaState.DRAINING
+                    && route.model.getRoles().getRole(RolloutRecords.getVersion(status)) == VersionRoles.Role.SERVING) {
+                worker.addReplicasBuilder()
+                        .setModel(status.getModel())
+                        .setPinned(status.getReplicaClass() == ReplicaClass.PINNED)
+                        .setReservedSlots(status.getExclusiveSlots() + status.getReservedShare());
+            }
+        }
     }
 
     boolean hasTable() {

@@ -6,10 +6,10 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.WorkerReport;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a leader does while it has not heard from some gateways or workers. */
 class MissingReportsTest {
@@ -80,8 +80,8 @@ class MissingReportsTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-new-leader-waits-for-workers.md", message = "the replacement of a lost replica")
     void lostReplicaIsReplacedWhileWorkersAreJoining() {
+        pool.addGateways(2);
         startLargePool();
         pool.replaceLeader(10);
         pool.listHolders("single").getFirst().kill();
@@ -91,12 +91,53 @@ class MissingReportsTest {
                 .isEqualTo(1);
     }
 
-    @Test
-    @ExpectedFailure(journal = "bug-new-leader-waits-for-workers.md", message = "loads for live workers that join late")
-    void lateWorkersCauseNoLoad() {
+    @ParameterizedTest
+    @ValueSource(doubles = {4, 10, 30})
+    void lateWorkersCauseNoLoad(double spreadSeconds) {
+        pool.addGateways(2);
+        pool.addModels(pool.createModel("busy", Priority.STANDARD, 512, 100, 0, 0));
+        pool.ratesByModel.put("busy", 300.0);
         startLargePool();
-        pool.replaceLeader(4);
-        pool.advanceSeconds(10);
+        pool.ratesByModel.put("busy", 150.0);
+
+        pool.replaceLeader(spreadSeconds);
+        pool.advanceSeconds(spreadSeconds + 6);
+
         assertThat(pool.loadCount).as("loads for live workers that join late").isZero();
+    }
+
+    @Test
+    void changeWhileWorkersAreJoiningLoadsOnlyWhatItAdds() {
+        pool.addGateways(2);
+        startLargePool();
+        pool.replaceLeader(10);
+
+        pool.updateModel("critical", model -> model.setReserveReplicas(90));
+        pool.advanceSeconds(4);
+        assertThat(pool.loadCount).isEqualTo(10);
+
+        pool.waitUntilSettled();
+        assertThat(pool.loadCount).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kill, 4", "revoke, 4", "cut off, 16"})
+    void replicaOfALateWorkerIsReplacedOnceItCannotCount(String fault, double seconds) {
+        pool.addGateways(2);
+        startLargePool();
+        SimulatedWorker holder = pool.listHolders("single").getFirst();
+        pool.replaceLeader(10);
+        holder.connect(100 * SECOND);
+        pool.advanceSeconds(1);
+
+        if (fault.equals("kill")) {
+            holder.kill();
+        } else if (fault.equals("revoke")) {
+            pool.startRollout("single", "single.1");
+            pool.revokePrevious("single");
+        }
+        pool.advanceSeconds(seconds);
+
+        assertThat(pool.loadCount).isEqualTo(1);
     }
 }

@@ -99,7 +99,7 @@ public final class DemandRules {
             return List.of();
         }
         List<Action> actions = new ArrayList<>(WorkerSearch.clearPendingCause(model, Purpose.DEMAND));
-        if (demandUnknown) {
+        if (demandUnknown || state.getLateWorkers().getTotals(model).slotCount() > 0) {
             return actions;
         }
         double retainedSlots = DEMAND.scaleMargin() * estimate.getPeakRequiredSlots();

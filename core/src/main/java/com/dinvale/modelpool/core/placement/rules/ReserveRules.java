@@ -8,6 +8,7 @@ import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLO
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.core.placement.state.Action;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
+import com.dinvale.modelpool.core.placement.state.LateWorkers;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
 import com.dinvale.modelpool.core.placement.state.Purpose;
@@ -56,7 +57,13 @@ public final class ReserveRules {
     }
 
     private static Shortfall computeShortfall(ClusterState state, ModelState model) {
-        return Shortfall.computeForReserve(model, selectRetained(state, model));
+        return computeShortfall(state, model, selectRetained(state, model));
+    }
+
+    private static Shortfall computeShortfall(ClusterState state, ModelState model, List<Replica> retained) {
+        Shortfall reported = Shortfall.computeForReserve(model, retained);
+        LateWorkers.Totals late = state.getLateWorkers().getTotals(model);
+        return new Shortfall(reported.replicaCount() - late.pinnedCount(), reported.slots() - late.reservedSlots());
     }
 
     private static WorkerSearch startSearch(ClusterState state, ModelState model, Shortfall shortfall, int loadLimit) {
@@ -68,7 +75,7 @@ public final class ReserveRules {
     /** Ready replicas get their part of the missing slots before new ones, which cannot use them until they have loaded. */
     private static List<Action> addEvenSlots(ClusterState state, ModelState model) {
         List<Replica> ready = selectRetained(state, model);
-        Shortfall shortfall = Shortfall.computeForReserve(model, ready);
+        Shortfall shortfall = computeShortfall(state, model, ready);
         if (shortfall.replicaCount() <= 0) {
             return List.of();
         }
@@ -113,7 +120,7 @@ public final class ReserveRules {
 
     /** Pinning a replica that exists costs nothing, so a critical model does not wait for a silent worker with it. */
     private static List<Action> promoteForSuspectWorkers(ClusterState state, ModelState model) {
-        Shortfall shortfall = Shortfall.computeForReserve(model, selectRetained(state, model, LIVENESS.suspectNanos()));
+        Shortfall shortfall = computeShortfall(state, model, selectRetained(state, model, LIVENESS.suspectNanos()));
         if (!model.isCritical() || shortfall.replicaCount() <= 0) {
             return List.of();
         }
@@ -124,7 +131,7 @@ public final class ReserveRules {
 
     private static List<Action> addMissingSlots(ClusterState state, ModelState model) {
         List<Replica> pinned = selectRetained(state, model);
-        Shortfall shortfall = Shortfall.computeForReserve(model, pinned);
+        Shortfall shortfall = computeShortfall(state, model, pinned);
         return shortfall.replicaCount() > 0 && model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
                 ? List.of()
                 : addSlots(state, model, pinned, shortfall.slots());

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
     private final Scheduler scheduler;
     private final ArtifactState artifacts = new ArtifactState();
+    private final LateWorkers lateWorkers = new LateWorkers();
     private final Map<String, Occupancy> occupanciesById = new HashMap<>();
     private final List<Occupancy> occupancies = new ArrayList<>();
     private final Map<String, ModelState> modelsByName = new LinkedHashMap<>();
@@ -55,6 +56,10 @@ public final class ClusterState {
 
     public ArtifactState getArtifacts() {
         return artifacts;
+    }
+
+    public LateWorkers getLateWorkers() {
+        return lateWorkers;
     }
 
     public List<Occupancy> getOccupancies() {

@@ -52,7 +52,7 @@ public final class ModelTracker {
         long nowNanos = state.getNanos();
         long silenceLimitNanos = state.getSilenceLimitNanos(model);
         List<Replica> replicas = state.getReplicas(model);
-        double suppliedSlots = 0;
+        double suppliedSlots = state.getLateWorkers().getTotals(model).slotCount();
         double residentSlots = 0;
         boolean steady = true;
         for (Replica replica : replicas) {

@@ -18,6 +18,7 @@ public final class PlacementThresholds {
             /* maxDiscoveryNanos= */ 14 * SECOND,
             /* minDiscoveredShare= */ 0.85,
             /* joinGapNanos= */ 750 * MILLISECOND,
+            /* lateJoinGapNanos= */ 5 * SECOND,
             /* propagationNanos= */ 200 * MILLISECOND);
     public static final Demand DEMAND = new Demand(
             /* windowNanos= */ 50 * MILLISECOND,
@@ -114,6 +115,7 @@ public final class PlacementThresholds {
      * @param minDiscoveredShare with less of the worker directory, all planning waits for them. It is below the 90%
      *     that remain after the largest tolerated fault
      * @param joinGapNanos without a new worker for this long, no more are expected
+     * @param lateJoinGapNanos the same for workers that gateways reach: the longest backoff of a dial, and its timeout
      * @param propagationNanos gateways have learned of a ready replica by then
      */
     public record Liveness(
@@ -127,6 +129,7 @@ public final class PlacementThresholds {
             long maxDiscoveryNanos,
             double minDiscoveredShare,
             long joinGapNanos,
+            long lateJoinGapNanos,
             long propagationNanos) {}
 
     /**

@@ -178,7 +178,8 @@ public final class RolloutTracker {
         long nowNanos = state.getNanos();
         Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>();
         long soakNanos = -1;
-        boolean loading = model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED;
+        boolean loading = model.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED
+                || state.getLateWorkers().getTotals(model).slotCount() > 0;
         for (Replica replica : state.getReplicas(model)) {
             readyCounts.merge(replica.getVersion(), replica.isReady() ? 1 : 0, Integer::sum);
             if (replica.getVersion().equals(model.getRollout().getVersion())) {
@@ -235,6 +236,9 @@ public final class RolloutTracker {
         ModelRouting.Builder next = createRouting(model);
         if (previous != null && next.setSequence(previous.getSequence()).build().equals(previous)) {
             return;
+        }
+        if (previous != null && !next.getServingList().containsAll(previous.getServingList())) {
+            state.getLateWorkers().removeModel(model.getName());
         }
         ModelRouting routing = next.setSequence(++lastSequence).build();
         model.getHistory().setRouting(routing);

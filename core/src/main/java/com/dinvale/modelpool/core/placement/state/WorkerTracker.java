@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.PauseAwareClock;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Ejection;
 import com.dinvale.modelpool.api.proto.Eviction;
+import com.dinvale.modelpool.api.proto.LinkedWorker;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
@@ -31,6 +32,7 @@ public final class WorkerTracker {
     private final PauseAwareClock livenessClock;
     private final long term;
     private long lastJoinNanos;
+    private long lastLateJoinNanos;
     private boolean capacityAdded;
     /** Most gateways lack links to most workers, so the fault is at the gateways. */
     private boolean gatewaysImpaired;
@@ -44,6 +46,7 @@ public final class WorkerTracker {
         this.term = term;
         assignments = writer.getAssignments();
         lastJoinNanos = livenessClock.getNanos();
+        lastLateJoinNanos = lastJoinNanos;
     }
 
     /** Returns whether a worker that this leader did not know has connected within the gap between joins. */
@@ -113,7 +116,13 @@ public final class WorkerTracker {
 
     /** Applies what a gateway reports about workers. */
     public void applyGatewayReport(String gatewayId, DemandReport report) {
+        for (LinkedWorker linked : report.getLinkedWorkersList()) {
+            if (findWorker(linked.getWorkerId()) == null) {
+                state.getLateWorkers().addWorker(gatewayId, linked);
+            }
+        }
         for (String id : report.getUnreachableWorkerIdsList()) {
+            state.getLateWorkers().removeLink(gatewayId, id);
             WorkerState worker = findWorker(id);
             if (worker != null) {
                 worker.recordMissingLink(gatewayId, livenessClock.getNanos());
@@ -139,6 +148,9 @@ public final class WorkerTracker {
     /** Classifies silent and unreachable workers. */
     public void updateLiveness() {
         long livenessNanos = livenessClock.getNanos();
+        if (livenessNanos - lastLateJoinNanos >= LIVENESS.lateJoinGapNanos()) {
+            state.getLateWorkers().removeAll();
+        }
         int gatewayCount = state.getPolicy().getPolicy().getGatewaysCount();
         int missingLinkBalance = 0;
         int liveCount = 0;
@@ -270,6 +282,9 @@ public final class WorkerTracker {
             }
         }
         missing.forEach(state::detachReplica);
+        if (state.getLateWorkers().removeWorker(worker.getId())) {
+            lastLateJoinNanos = livenessClock.getNanos();
+        }
         if (worker.markReconciled()) {
             capacityAdded = true;
             state.markChanged(worker);
