@@ -162,6 +162,13 @@ public final class RolloutCommand {
                     throw new OperationFailedException("the active digest of " + name + " has just changed to "
                             + model.getActiveDigest() + "; nothing was undone");
                 }
+                if (!model.getCanaryDigest().isEmpty()
+                        && !model.getCanaryDigest().equals(previous)
+                        && !model.getActiveDigest().equals(previous)) {
+                    throw new OperationFailedException(name + " holds the canary " + model.getCanaryDigest()
+                            + ", which an undo would not end; run 'modelpool rollout abort " + name
+                            + "' first. Nothing was undone");
+                }
                 return rollout.path("undo_version").isObject()
                         ? activateVersion(model, rollout.path("undo_version"))
                         : model.toBuilder().setActiveDigest(previous).build();

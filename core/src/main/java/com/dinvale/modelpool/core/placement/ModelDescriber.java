@@ -182,7 +182,7 @@ final class ModelDescriber {
     private String describeWait(Rollout rollout) {
         PlacementEvent failure = model.findLastFailure();
         if (rollout.isVerifying()) {
-            return "no version serves until the earlier digest "
+            return "no version serves until the digest "
                     + rollout.getSafeVersion().getDigest()
                     + " has loaded for a check of its signature, or is revoked"
                     + (failure != null && model.isFailingToLoad(nowNanos)

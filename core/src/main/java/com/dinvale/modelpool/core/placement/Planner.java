@@ -186,6 +186,9 @@ public final class Planner {
                 }
             }
         }
+        dueModels.stream()
+                .filter(model -> model.hasTarget() && (!repacker.isMoving(model) || model.isCritical()))
+                .forEach(model -> applyRules(ReserveRules.SUCCESSOR_RULES, model));
         if (!discovering) {
             repacker.planRound(state.getRound().index() % ROUNDS_PER_PASS == 0);
         }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.rollout;
 
+import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.ArrayList;
@@ -32,8 +33,13 @@ public record DigestHistory(List<String> earlierDigests, boolean undone) {
                 }
             }
         }
-        // The history is bounded, so it may lack the last change.
+        // The history is bounded, and a restore may lose it, so it may lack the last change.
         if (digests.isEmpty() || !digests.getLast().equals(model.getActiveDigest())) {
+            List<String> approved = ModelSchema.listDigests(model);
+            if (approved.indexOf(model.getActiveDigest()) < approved.indexOf(model.getPreviousDigest())) {
+                // Approvals are appended, so the active digest is the older one.
+                activateDigest(digests, model.getActiveDigest());
+            }
             activateDigest(digests, model.getPreviousDigest());
             undone = activateDigest(digests, model.getActiveDigest());
         }

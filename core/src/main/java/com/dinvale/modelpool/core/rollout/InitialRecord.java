@@ -42,16 +42,27 @@ public final class InitialRecord {
         // Only the oldest version cannot have halted, so only a return to that one needs no trial.
         boolean returned =
                 history.undone() && listEarlierVersions(policy, history).isEmpty();
-        if (earlier.size() == 1 && !returned) {
-            addProven(record, earlier.getFirst(), policy);
-        }
+        boolean sameDigest =
+                earlier.size() == 1 && earlier.getFirst().getDigest().equals(active.getDigest());
         if (returned || (activeCount > 0 && others.isEmpty())) {
+            if (earlier.size() == 1 && !returned) {
+                addProven(record, earlier.getFirst(), policy);
+            }
             addProven(record, active, policy);
-        } else if (!earlier.isEmpty()) {
+        } else if (!others.isEmpty()) {
+            addProven(record, earlier.getFirst(), policy);
             record.setFallback(earlier.getFirst())
-                    .addAllUnverified(earlier.size() > 1 ? earlier : List.of())
                     .getActiveBuilder()
                     .setStage(activeCount > canaryCount ? Stage.ROLLING : Stage.UNCHECKED);
+        } else if (sameDigest && earlier.getFirst().getRuntime().equals(active.getRuntime())) {
+            // Another amount of memory changes no signature.
+            addProven(record, earlier.getFirst(), policy);
+            record.setFallback(earlier.getFirst()).getActiveBuilder().setTrialSkipped(true);
+        } else if (!earlier.isEmpty()) {
+            record.addAllUnverified(earlier)
+                    .addUnverified(active)
+                    .getActiveBuilder()
+                    .setStage(Stage.UNCHECKED);
         }
         return RolloutRecords.applyPolicy(record.build(), policy, false);
     }

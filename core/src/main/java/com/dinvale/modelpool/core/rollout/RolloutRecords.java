@@ -9,7 +9,9 @@ import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class RolloutRecords {
     /** The version of a model that has nothing to load. */
     public static final ReplicaVersion NO_VERSION = ReplicaVersion.getDefaultInstance();
+
+    private static final int MAX_FAILED_VERSIONS = 8;
 
     private RolloutRecords() {}
 
@@ -99,11 +103,8 @@ public final class RolloutRecords {
         if (record.getUndone() || record.getUnverifiedCount() > 0) {
             return null;
         }
-        ProvenVersion target = record.hasFallback() ? null : findTakeover(record);
-        return target != null
-                ? target
-                : findLastProven(
-                        record, version -> !version.equals(record.getActive().getVersion()));
+        return findLastProven(
+                record, version -> !version.equals(record.getActive().getVersion()));
     }
 
     /** Returns the digest that is active after an undo; empty if there is none to return to. */
@@ -148,7 +149,27 @@ public final class RolloutRecords {
         } else if (!canary.equals(before.getCanary().getVersion())) {
             next.setCanary(createProgress(canary, Stage.UNCHECKED));
         }
-        return next.build();
+        return retainFailures(before, next, approved).build();
+    }
+
+    /** A version that has failed must not pass its next rollout for lack of requests. */
+    private static RolloutRecord.Builder retainFailures(
+            RolloutRecord before, RolloutRecord.Builder next, Predicate<ReplicaVersion> approved) {
+        Set<ReplicaVersion> failed = new LinkedHashSet<>(before.getFailedList());
+        Stream.of(before.getActive(), before.getCanary())
+                .filter(VersionProgress::getResultRequired)
+                .forEach(progress -> failed.add(progress.getVersion()));
+        if (failed.remove(next.getActive().getVersion()) && next.hasFallback()) {
+            next.getActiveBuilder().setResultRequired(true);
+        }
+        if (failed.remove(next.getCanary().getVersion())) {
+            next.getCanaryBuilder().setResultRequired(true);
+        }
+        return next.clearFailed()
+                .addAllFailed(failed.stream()
+                        .skip(Math.max(0, failed.size() - MAX_FAILED_VERSIONS))
+                        .filter(approved)
+                        .toList());
     }
 
     /** An active version that is superseded during the verification is verified too, unless it is undone. */
@@ -156,17 +177,15 @@ public final class RolloutRecords {
             RolloutRecord.Builder record, ReplicaVersion active, Predicate<ReplicaVersion> approved, boolean undo) {
         List<ReplicaVersion> unverified = new ArrayList<>(record.getUnverifiedList());
         if (!active.equals(record.getActive().getVersion())) {
-            if (!undo) {
-                unverified.add(record.getActive().getVersion());
+            if (undo) {
+                unverified.removeLast();
             }
             record.setActive(createProgress(active, Stage.UNCHECKED)).setUndone(undo);
         }
+        Stream<ReplicaVersion> earlier = unverified.stream().takeWhile(version -> !version.equals(active));
         setUnverified(
                 record,
-                unverified.stream()
-                        .filter(approved)
-                        .takeWhile(version -> !version.equals(active))
-                        .toList());
+                Stream.concat(earlier, Stream.of(active)).filter(approved).toList());
     }
 
     /** Makes the first of {@code unverified} load next. Without one, the rollout begins beside the last proven version. */
@@ -213,10 +232,8 @@ public final class RolloutRecords {
         // After a revocation of all that served, there is nothing beside which a trial could run.
         boolean trial = !fallback.equals(NO_VERSION) && !serving.isEmpty() && !serving.contains(version);
         RolloutRecord.Builder next = retainProven(before, undone.negate())
-                .setActive(createProgress(version, trial ? Stage.UNCHECKED : Stage.ROLLING).toBuilder()
-                        .setResultRequired(before.getCanary().getResultRequired()
-                                && version.equals(before.getCanary().getVersion())))
-                .setUndone(undo)
+                .setActive(createProgress(version, trial ? Stage.UNCHECKED : Stage.ROLLING))
+                .setUndone(undo || (proven && fallback.equals(NO_VERSION)))
                 .setPreviousHalted(
                         sameDigest
                                 ? before.getPreviousHalted()

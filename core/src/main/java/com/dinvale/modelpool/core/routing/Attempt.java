@@ -322,6 +322,17 @@ final class Attempt<P> {
         }
     }
 
+    /** An attempt on a rollout's version that has taken far longer than usual runs on, to show whether it misses its deadline. */
+    void onCallerCancelled() {
+        if (!cancelled
+                && unproven
+                && model.getRoles().isCandidate(replica.version)
+                && model.gateway.scheduler.getNanos() - sentNanos > 2 * model.serviceTime.getUpperBoundNanos()) {
+            cancelled = true;
+            cancelTimeout();
+        }
+    }
+
     private void endAttempt(SlotReport report, long nowNanos) {
         if (unprovenTimer != null) {
             unprovenTimer.cancel();

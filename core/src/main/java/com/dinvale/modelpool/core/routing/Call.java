@@ -166,6 +166,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     @Override
     public void cancel() {
+        attempts.forEach(Attempt::onCallerCancelled);
         finishCall();
     }
 

@@ -4,9 +4,11 @@ import static com.dinvale.modelpool.core.placement.RolloutFixture.FIRST;
 import static com.dinvale.modelpool.core.placement.RolloutFixture.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -216,5 +218,74 @@ class RolloutOutcomeTest {
         fixture.waitForPhase("complete");
 
         assertThat(pool.describeModel(MODEL).digests().getFirst().failures()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BLOCKING, halted", "GOOD, complete"})
+    void clientsThatCancelBeforeTheDeadlineHideNoBlockedRequest(Behavior behavior, String expectedPhase) {
+        fixture.startModel(4, 3, 0, 5);
+        fixture.rate = 0;
+        AtomicInteger count = new AtomicInteger();
+        pool.behaviors = version ->
+                version.getDigest().equals("b") && count.incrementAndGet() % 8 >= 4 ? behavior : Behavior.GOOD;
+        pool.scheduler.scheduleRepeating(
+                50_000_000, () -> pool.gateways.getFirst().sendCancelledRequest(MODEL, 500_000_000, _ -> {}));
+
+        fixture.startRollout("b");
+        pool.advanceSeconds(60);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"promote", "abort", "undo"})
+    void versionThatHaltedOnErrorsNeedsAResultInItsNextRollout(String command) {
+        fixture.startModel(4, 3, 2, 0);
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+        if (command.equals("undo")) {
+            fixture.startRollout("b");
+        } else {
+            fixture.holdCanary("b", 0);
+        }
+        pool.advanceUntil(() -> pool.gateways.getFirst().router.isModelReady(MODEL, "b"));
+        DemandReport.Builder report = DemandReport.newBuilder();
+        report.addModelsBuilder()
+                .setModel(MODEL)
+                .addDigestsBuilder()
+                .setDigest("b")
+                .setModelFailureCount(3);
+        pool.planner.onDemandReport("router-0", report.build());
+        pool.advanceSeconds(20);
+        if (command.equals("undo")) {
+            fixture.undoRollout();
+        } else if (command.equals("abort")) {
+            fixture.abortCanary();
+        }
+
+        fixture.startRollout("b");
+        pool.advanceSeconds(30);
+        assertThat(fixture.getRollout().phase()).isEqualTo("canary");
+
+        fixture.behaviorsByDigest.clear();
+        fixture.rate = 20;
+        fixture.waitForPhase("complete");
+    }
+
+    @Test
+    void errorsOfAnUndoneVersionExcuseNoOther() {
+        fixture.startModel(4, 3, 2, 50);
+        fixture.startRollout("b");
+        fixture.waitForPhase("complete");
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+        pool.advanceSeconds(60);
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+        pool.behaviors = version ->
+                version.getDigest().equals("c") && pool.random.nextDouble() < 0.4 ? Behavior.FAILING : Behavior.GOOD;
+
+        fixture.startRollout("c");
+        pool.advanceSeconds(30);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
     }
 }

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement;
 import static com.dinvale.modelpool.core.placement.RolloutFixture.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.List;
@@ -219,18 +220,21 @@ class RolloutRecordTest {
 
     @ParameterizedTest
     @CsvSource({
-        "2, b c d, c d, d, complete",
-        "0, b c d, c d, d, complete",
-        "2, b renamed, b, b, halted",
-        "0, renamed1 renamed2, model.0, model.0, halted",
-        "2, renamed1 renamed2 c, model.0 c, c, complete",
-        "2, renamed model.0 renamed, model.0, model.0, halted",
-        "0, b unloadable renamed, b, b, halted",
-        "2, wider b c, wider, wider, halted",
-        "2, failing renamed, model.0, model.0, halted"
+        "2, b, b, complete",
+        "2, failing, model.0, halted",
+        "0, b failing, b, halted",
+        "2, b c d, d, complete",
+        "0, b c d, d, complete",
+        "2, b renamed, b, halted",
+        "0, renamed1 renamed2, model.0, halted",
+        "2, renamed1 renamed2 c, c, complete",
+        "2, renamed model.0 renamed, model.0, halted",
+        "0, b unloadable renamed, b, halted",
+        "2, wider b c, wider, halted",
+        "2, failing renamed, model.0, halted"
     })
     void historyWithoutRecordsIsDecidedAgainByLoading(
-            int reserve, String digests, String answeringDigests, String expectedDigest, String expectedPhase) {
+            int reserve, String digests, String expectedDigest, String expectedPhase) {
         fixture.startModel(4, 3, reserve, 20);
         finishRollouts(digests);
         dropRecords();
@@ -241,7 +245,7 @@ class RolloutRecordTest {
                         .filter(Reply::isSuccess)
                         .map(Reply::digest)
                         .distinct())
-                .containsOnly(answeringDigests.split(" ", -1));
+                .containsOnly(expectedDigest);
         assertThat(fixture.collectReplies(5)).extracting(Reply::digest).containsOnly(expectedDigest);
         assertThat(fixture.getRollout().phase()).isEqualTo(expectedPhase);
     }
@@ -322,5 +326,79 @@ class RolloutRecordTest {
         finishRollouts("unloadable renamed");
 
         assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"memory", "revoke", "start"})
+    void undoReturnsToNoDigestThatWasRetiredBeforeTheLastRollout(String change) {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollout("b", "complete");
+        if (change.equals("memory")) {
+            fixture.editModel("apply", model -> model.setMemoryBytes(600 << 20));
+        } else if (change.equals("revoke")) {
+            finishRollout("c", "complete");
+            fixture.revokeDigest("c");
+        } else {
+            finishRollouts("renamed");
+            fixture.startRollout("b");
+        }
+        fixture.waitForPhase("complete");
+
+        fixture.undoRollout();
+
+        assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo("b");
+        assertThat(fixture.getPolicy().getMemoryBytes()).isEqualTo(512 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FIRST, "b"})
+    void completedRolloutWithoutARecordNeedsNoSpareCapacityAfterARestart(String digest) {
+        fixture.startModel(2, 2, 2, 20);
+        finishRollout(digest, "complete");
+        for (long mebibytes : List.of(600, 512)) {
+            fixture.editModel("apply", model -> model.setMemoryBytes(mebibytes << 20));
+            fixture.waitForPhase("complete");
+        }
+        pool.addModels(pool.createModel("other", Priority.STANDARD, 2500, 30, 0, 2));
+        pool.waitUntilSettled();
+        dropRecords();
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf(digest, 30);
+        assertThat(fixture.getRollout().phase()).isEqualTo("complete");
+        assertThat(pool.isReserveSatisfied("other")).isTrue();
+    }
+
+    @Test
+    void digestThatHaltedOnAPartOfItsRequestsHaltsAgainWithoutRecords() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts("failing");
+        pool.behaviors = version -> version.getDigest().equals("failing") && pool.random.nextDouble() < 0.4
+                ? SimulatedWorker.Behavior.FAILING
+                : SimulatedWorker.Behavior.GOOD;
+        dropRecords();
+
+        fixture.restartCluster();
+        pool.advanceSeconds(30);
+
+        assertThat(fixture.getRollout().phase()).isEqualTo("halted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "wider", "renamed"})
+    void undoneDigestStaysOutWithoutRecordsAndHistory(String digest) {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts(digest);
+        fixture.undoRollout();
+        fixture.waitForPhase("complete");
+        pool.state = ReplicatedState.parseState(
+                pool.state.message().toBuilder().clearRollouts().clearHistory().build());
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf(FIRST, 20);
+        fixture.undoRollout();
+        assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo(FIRST);
     }
 }

@@ -62,6 +62,14 @@ final class SimulatedGateway implements RouterHost<String> {
         router.startCall(new Request(model, version, pool.scheduler.getNanos(), listener));
     }
 
+    /** Sends a request whose client closes its connection after {@code timeoutNanos}. */
+    void sendCancelledRequest(String model, long timeoutNanos, Consumer<Reply> listener) {
+        CallHandle<String> call = router.startCall(new Request(model, "", pool.scheduler.getNanos(), listener));
+        if (call != null) {
+            pool.scheduler.schedule(timeoutNanos, call::cancel);
+        }
+    }
+
     void receiveMessage(ControllerMessage message) {
         if (!leaderUnreachable && message.hasBlockedModels()) {
             router.applyBlockedModels(message.getBlockedModels());

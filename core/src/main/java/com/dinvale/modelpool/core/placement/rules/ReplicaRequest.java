@@ -15,7 +15,14 @@ record ReplicaRequest(
         ModelState model, ReplicaVersion version, ReplicaClass replicaClass, double reservedSlots, Purpose purpose) {
     /** Requests a replica of the version that is safe to serve now. */
     ReplicaRequest(ModelState model, ReplicaClass replicaClass, double reservedSlots, Purpose purpose) {
-        this(model, model.getRollout().getSafeVersion(), replicaClass, reservedSlots, purpose);
+        this(
+                model,
+                purpose == Purpose.RESERVE
+                        ? model.getRollout().getReserveVersion()
+                        : model.getRollout().getSafeVersion(),
+                replicaClass,
+                reservedSlots,
+                purpose);
     }
 
     boolean isPinned() {
@@ -28,6 +35,8 @@ record ReplicaRequest(
 
     /** Returns whether the request is for a held canary, or for a version that has yet to pass its trial. */
     boolean isCanary() {
-        return model.isHeldCanary() || !version.equals(model.getRollout().getSafeVersion());
+        return model.isHeldCanary()
+                || (purpose != Purpose.RESERVE
+                        && !version.equals(model.getRollout().getSafeVersion()));
     }
 }

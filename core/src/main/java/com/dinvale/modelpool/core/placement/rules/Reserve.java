@@ -15,7 +15,7 @@ record Reserve(
         double slots,
         int maxReplicas) {
     static Reserve of(ModelState model) {
-        return of(model.getPolicy(), model.getRollout().getSafeVersion());
+        return of(model.getPolicy(), model.getRollout().getReserveVersion());
     }
 
     static Reserve of(ModelPolicy policy, ReplicaVersion version) {

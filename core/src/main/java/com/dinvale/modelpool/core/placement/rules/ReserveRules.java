@@ -34,8 +34,10 @@ public final class ReserveRules {
             ReserveRules::addReplicasForSlots,
             ReserveRules::unpinForReserve,
             ReserveRules::promoteForSuspectWorkers,
-            ReserveRules::addSlotsToSuccessors,
-            ReserveRules::loadSuccessors);
+            ReserveRules::addSlotsToSuccessors);
+
+    /** These follow the {@link #RULES} of all models. */
+    public static final List<Rule> SUCCESSOR_RULES = List.of(ReserveRules::loadSuccessors);
 
     private ReserveRules() {}
 
@@ -61,6 +63,10 @@ public final class ReserveRules {
     }
 
     private static Shortfall computeShortfall(ClusterState state, ModelState model, List<Replica> retained) {
+        if (model.getRollout().isVerifying() && model.getRollout().isOnTrial()) {
+            // One replica shows the signature of an earlier version.
+            return new Shortfall(Math.min(1, model.getReserveReplicas()) - retained.size(), 0);
+        }
         Shortfall reported = Shortfall.computeForReserve(model, retained);
         LateWorkers.Totals late = state.getLateWorkers().getTotals(model);
         return new Shortfall(reported.replicaCount() - late.pinnedCount(), reported.slots() - late.reservedSlots());
@@ -247,6 +253,11 @@ public final class ReserveRules {
                 - pendingCount;
         if (count <= 0 || shortfall.isCovered()) {
             return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);
+        }
+        if (rollout.isGrowing()
+                && state.getModels().stream()
+                        .anyMatch(other -> other.getPendingCause(Purpose.RESERVE) == PendingCause.DEFERRED)) {
+            return List.of();
         }
         double slots = Math.min(largestSlots, shortfall.computeSlotsPerReplica(model));
         WorkerSearch search = new WorkerSearch(

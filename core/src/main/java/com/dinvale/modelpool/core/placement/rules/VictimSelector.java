@@ -132,6 +132,7 @@ final class VictimSelector {
         }
         if (hasSameName(replica) && !request.isCanary() && replica.isCanary()) {
             return request.isPinned()
+                    || (!request.isStandby() && replica.isStandby() && model.isHeldCanary())
                     || (!request.isStandby()
                             && state.countReplicas(
                                             request.model(),
@@ -156,7 +157,7 @@ final class VictimSelector {
         return replica.isStandby()
                 || request.isPinned()
                 || (replica.isReady()
-                        && !replica.isCanary()
+                        && !replica.isOnTrial()
                         && nowNanos - replica.getReadyNanos()
                                 >= Math.max(
                                         RESIDENCY.minResidencyNanos(),

@@ -79,6 +79,10 @@ final class Evaluation {
         return resultCount + errorCount + clientErrorCount;
     }
 
+    boolean hasErrors() {
+        return errorCount > 0;
+    }
+
     /** Returns whether attempts have failed, here or by {@code failedEarlier}, and none has given a result. */
     boolean isResultRequired(boolean failedEarlier) {
         return resultCount == 0 && (failedEarlier || errorCount > 0);

@@ -265,10 +265,8 @@ public final class ModelState {
                 .setRuntime(counts.getRuntime())
                 .setMemoryBytes(counts.getMemoryBytes())
                 .build();
-        RolloutRecord record = history.getRecord();
         // Outcomes that may be those of the proven version prove nothing about another.
-        boolean proven = RolloutRecords.matchesVersion(
-                reported, record.hasFallback() ? record.getFallback() : rollout.getVersion());
+        boolean proven = RolloutRecords.matchesVersion(reported, history.getBaselineVersion());
         history.recordOutcomes(reported, counts, !proven, nowNanos);
         if (canary != null && RolloutRecords.matchesVersion(reported, canary.rollout.getVersion())) {
             canary.rollout.recordOutcomes(counts, nowNanos);

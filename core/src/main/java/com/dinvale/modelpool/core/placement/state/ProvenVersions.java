@@ -65,7 +65,7 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
 
     /**
      * Returns the record after the verdict on its first unverified version, or the same record while there is none. The
-     * version is proven if it loads, and breaks no client of the proven one before it.
+     * version passes if it loads, and breaks no client of the proven one before it.
      */
     RolloutRecord verifyNextVersion(boolean unloadable) {
         RolloutRecord record = history.getRecord();
@@ -86,7 +86,12 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
                     .build();
         }
         if (signature != null && (expected == null || SignatureCheck.findBreakingChange(expected, signature) == null)) {
-            addVersion(next, record.getFallback());
+            if (record.getUnverifiedCount() > 1) {
+                addVersion(next, record.getFallback());
+            } else {
+                // A trial would bring a retired version back, and needs capacity that the pool may no longer have.
+                next.getActiveBuilder().setStage(Stage.ROLLING).setTrialSkipped(true);
+            }
         }
         return RolloutRecords.setUnverified(next, record.getUnverifiedList().subList(1, record.getUnverifiedCount()))
                 .build();

@@ -65,6 +65,7 @@ public final class Rollout {
     private final boolean held;
     private final Evaluation evaluation;
     private boolean replacing;
+    private boolean fallbackFailed;
     private String waitReason = "";
     /** Since when the version has been ready for its next verdict, if it is. */
     private @Nullable Long soakStartNanos;
@@ -125,6 +126,19 @@ public final class Rollout {
         return isOnTrial() ? history.getRecord().getFallback() : getTargetVersion();
     }
 
+    /** Returns the version for a missing part of the reserve. A larger one that is still rolling may not fit beside the other reserves. */
+    public ReplicaVersion getReserveVersion() {
+        return isGrowing() && !fallbackFailed && !getProgress().getTrialSkipped()
+                ? history.getRecord().getFallback()
+                : getSafeVersion();
+    }
+
+    /** Returns whether the new version needs more memory than the proven one that it is to replace. */
+    public boolean isGrowing() {
+        RolloutRecord record = history.getRecord();
+        return !held && record.hasFallback() && record.getFallback().getMemoryBytes() < version.getMemoryBytes();
+    }
+
     /** Returns whether replicas of other versions are being replaced. */
     public boolean isReplacing() {
         return getPhase() == Phase.CANARY || getPhase() == Phase.ROLLING;
@@ -132,7 +146,9 @@ public final class Rollout {
 
     /** Returns whether this is the rollout of the active version, and that has yet to pass its trial. */
     public boolean isOnTrial() {
-        return !held && RolloutRecords.isOnTrial(history.getRecord());
+        return !held
+                && RolloutRecords.isOnTrial(history.getRecord())
+                && history.getRecord().getUnverifiedCount() != 1;
     }
 
     /** Returns whether earlier versions load in turn, and serve nothing, to show which of them is proven. */
@@ -156,6 +172,7 @@ public final class Rollout {
     }
 
     void recordFailure(ReplicaVersion failed, ReplicaFailure failure) {
+        fallbackFailed |= failed.equals(history.getRecord().getFallback());
         if (failed.equals(version)) {
             evaluation.recordFailure(failure);
         }
@@ -241,7 +258,7 @@ public final class Rollout {
 
     private long computeRequiredSoakNanos(boolean idle) {
         long requestCount = evaluation.countRequests();
-        if (!isOnTrial()) {
+        if (!isOnTrial() && !getProgress().getTrialSkipped()) {
             // A canary without a slot, or with a share of very few requests, may have had none.
             return requestCount > 0 || idle ? 0 : ROLLOUT.maxSoakNanos();
         }
@@ -282,7 +299,10 @@ public final class Rollout {
 
     private RolloutRecord recordHalt(RolloutRecord.Builder next, String reason) {
         int[] codePoints = reason.codePoints().limit(MAX_REASON_LENGTH).toArray();
-        getProgress(next).setStage(Stage.HALTED).setHaltReason(new String(codePoints, 0, codePoints.length));
+        getProgress(next)
+                .setResultRequired(getProgress().getResultRequired() || evaluation.hasErrors())
+                .setStage(Stage.HALTED)
+                .setHaltReason(new String(codePoints, 0, codePoints.length));
         return next.build();
     }
 

@@ -25,8 +25,8 @@ final class VersionHistory {
     private final Set<ReplicaVersion> versionsWithResult = new HashSet<>();
 
     private final Map<ReplicaVersion, Long> errorCountsByVersion = new HashMap<>();
-    private final DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
-    private final DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
+    private DecayingRate baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
+    private DecayingRate baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
     private RolloutRecord record = RolloutRecord.getDefaultInstance();
     private List<ReplicaVersion> servingVersions = List.of();
 
@@ -46,8 +46,18 @@ final class VersionHistory {
         return record;
     }
 
+    /** Returns the version with whose errors a new one is compared. */
+    ReplicaVersion getBaselineVersion() {
+        return record.hasFallback() ? record.getFallback() : record.getActive().getVersion();
+    }
+
     void setRecord(RolloutRecord next) {
+        ReplicaVersion baseline = getBaselineVersion();
         record = next;
+        if (!baseline.equals(getBaselineVersion())) {
+            baselineRequests = new DecayingRate(DEMAND.popularitySeconds());
+            baselineErrors = new DecayingRate(DEMAND.popularitySeconds());
+        }
         servingVersions = RolloutRecords.listServing(next);
     }
 

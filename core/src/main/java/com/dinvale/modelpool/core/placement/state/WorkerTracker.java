@@ -179,7 +179,13 @@ public final class WorkerTracker {
         }
         if (capacityAdded) {
             capacityAdded = false;
-            state.getModels().forEach(model -> model.retrySearches());
+            for (ModelState model : state.getModels()) {
+                if (model.getPendingCause(Purpose.RESERVE) != PendingCause.NONE) {
+                    // So that it is planned before a rollout takes the capacity.
+                    model.markChanged(state.getNanos());
+                }
+                model.retrySearches();
+            }
         }
     }
 
