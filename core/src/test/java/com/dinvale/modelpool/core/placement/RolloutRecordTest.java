@@ -401,4 +401,18 @@ class RolloutRecordTest {
         fixture.undoRollout();
         assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo(FIRST);
     }
+
+    @Test
+    void gatewaysFollowALeaderWhoseDiskHasEveryChangeButAnEarlierTerm() {
+        fixture.startModel(4, 3, 2, 20);
+        for (long term : List.of(5, 1)) {
+            pool.term = term;
+            pool.replaceLeader(0.1);
+            pool.advanceSeconds(5);
+        }
+
+        finishRollout("b", "complete");
+
+        assertOnlyResultsOf("b", 5);
+    }
 }

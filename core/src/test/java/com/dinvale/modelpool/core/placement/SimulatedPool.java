@@ -120,7 +120,7 @@ final class SimulatedPool {
     /** The leader's clock is at least this value, so that a benchmark can let a round see its real duration. */
     LongSupplier minLeaderNanos = () -> Long.MIN_VALUE;
 
-    private long term = 1;
+    long term = 1;
 
     SimulatedPool(long seed) {
         random = new Random(seed);

@@ -234,13 +234,19 @@ public final class RolloutTracker {
     private void publishRouting(ModelState model) {
         ModelRouting previous = model.getHistory().findRouting();
         ModelRouting.Builder next = createRouting(model);
-        if (previous != null && next.setSequence(previous.getSequence()).build().equals(previous)) {
+        if (previous != null
+                && next.setSequence(previous.getSequence())
+                        .setPolicyRevision(previous.getPolicyRevision())
+                        .build()
+                        .equals(previous)) {
             return;
         }
         if (previous != null && !next.getServingList().containsAll(previous.getServingList())) {
             state.getLateWorkers().removeModel(model.getName());
         }
-        ModelRouting routing = next.setSequence(++lastSequence).build();
+        ModelRouting routing = next.setSequence(++lastSequence)
+                .setPolicyRevision(state.getPolicy().getRevision())
+                .build();
         model.getHistory().setRouting(routing);
         changedRoutings.put(model.getName(), routing);
         if (model.findRelayedRouting() != null) {
