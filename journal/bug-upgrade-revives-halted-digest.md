@@ -8,18 +8,18 @@ With running replicas, `rollout undo` activated B without a trial.
 **Cause:** 0.3.0 stored neither halts nor completions, and the first new leader took the previous digest as proven.
 
 **Fix:** The stored data of "halted, then good" equals that of "good, then halted", but the artifacts differ. `DigestHistory` lists the digests that were active
-and not taken back. Only the oldest cannot have halted. If there are several and no replica, each loads in turn while nothing serves, and is proven if it loads and
-breaks no client of the proven one before it. The active digest then has its trial beside the last of these. One whose first requests all fail gives way to the one before.
+and not taken back. Only the oldest cannot have halted. Without a replica, each loads in turn while nothing serves, and passes if it loads and breaks no client of the
+last one that passed. If the active digest passes, it serves, and completes or halts on as many requests as a trial needs. An earlier one whose first requests all fail gives way to the one before.
 With running replicas, only the oldest can count as proven, so an undo to another has a trial.
 
-Rejected: serving the oldest digest meanwhile, which answers with a model that was retired long ago; and replaying whole rollouts, which does so for longer.
+Tried first: a trial of the active digest beside the earlier one. After a completed rollout, the usual case, a retired digest then answered, and in a full pool for good.
 
 **Cost:** Once, a model without a replica waits for one load for each earlier digest that is still approved, and for the store if no worker has one of them.
 A gateway of 0.3.0 ignores the routing, and sends requests to those replicas.
 
 **No fix is possible** where the evidence is gone. If A was revoked, or its rollout has left the history, "A, B halted, C complete" and "A, B complete, C halted"
-have the same data and the same two loadable artifacts. A halt on a part of the requests cannot be told from a completion without serving them, so the previous
-digest serves during the trial.
+have the same data and the same two loadable artifacts. A halt on a part of the requests cannot be told from a completion without serving them, so such a
+digest serves until it halts again.
 
 **Test:** `RolloutRecordTest`: `haltedDigestThatWasSupersededStaysOutWithoutRecords`, `historyWithoutRecordsIsDecidedAgainByLoading`,
 `verificationOfAHistoryGoesOnAfterAChange` and `undoWithoutRecordsGivesThePreviousDigestATrial`.
