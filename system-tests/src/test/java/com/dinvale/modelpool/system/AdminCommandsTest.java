@@ -140,7 +140,8 @@ class AdminCommandsTest {
                 .contains("complete", newDigest);
         waitForResult(newDigest);
         String canaryDigest = cluster.pushModel("canary", 1, 0);
-        cluster.runCommand("rollout", "start", "triage", canaryDigest, "--approve", "--percent", "0").requireSuccess();
+        cluster.runCommand("rollout", "start", "triage", canaryDigest, "--approve", "--percent", "0")
+                .requireSuccess();
         assertFailure(cluster.runCommand("rollout", "undo", "triage"), 1, "rollout abort triage");
         cluster.runCommand("revoke", canaryDigest).requireSuccess();
         cluster.runCommand("rollout", "undo", "triage").requireSuccess();
