@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -226,16 +225,12 @@ final class Http1CallerConnection extends HttpRequestDecoder implements CallerCo
         draining = true;
     }
 
-    /** A request may be in transit, so its reply is sent ahead. */
     @Override
     public void closeIfIdle() {
         if (current != null && receiving) {
             current.refuseForShutdown();
-        } else if (current == null && actualReadableBytes() == 0 && !caller.lingeringClose.isStarted()) {
-            current = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"));
-            current.keepAlive = false;
-            current.writeReply(OwnReplies.encodeFailure(
-                    caller.context.router().createFailure(Reason.DRAINING, "", OpenRequest.SHUTDOWN_DETAIL), false));
+        } else if (current == null && actualReadableBytes() == 0) {
+            caller.lingeringClose.startClose();
         }
     }
 

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.proxy;
 import com.dinvale.modelpool.client.routing.BatchingHttp2Handler;
 import com.dinvale.modelpool.client.routing.GatewayResponse;
 import com.dinvale.modelpool.client.routing.WireHeaders;
+import com.dinvale.modelpool.transport.http.Http2Retirement;
 import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,6 +39,7 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
     private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
 
     private final CallerChannel caller;
+    private final Http2Retirement retirement = new Http2Retirement(this);
     private final IntObjectMap<StreamRequest> requests = new IntObjectHashMap<>();
 
     static CallerConnection install(CallerChannel caller) {
@@ -100,12 +102,10 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
         List.copyOf(requests.values()).forEach(request -> request.checkTimeout(nowNanos));
     }
 
-    /** The last stream id is the maximum, so that no request in transit is lost. */
     @Override
     public void startDrain() {
-        if (!connection().goAwaySent()) {
-            sendGoAway(Integer.MAX_VALUE);
-        }
+        retirement.startRetirement(/* serverExits= */ true);
+        scheduleFlush();
     }
 
     /** Names the last stream that was read, so that the caller may repeat later ones. */
@@ -125,13 +125,14 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
         connection().close(ImmediateEventExecutor.INSTANCE.newPromise());
     }
 
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        retirement.writeGoAwayIfDue(context);
+        super.flush(context);
+    }
+
     private void sendGoAway(int lastStreamId) {
-        goAway(
-                getContext(),
-                lastStreamId,
-                Http2Error.NO_ERROR.code(),
-                Unpooled.EMPTY_BUFFER,
-                getContext().newPromise());
+        retirement.writeGoAway(getContext(), lastStreamId);
         scheduleFlush();
     }
 
@@ -190,6 +191,7 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
 
         final void finishReply(ChannelFuture written) {
             trackWrite(written);
+            retirement.recordReply(stream);
             if (!inputEnded) {
                 // Tells a caller that is still sending to stop.
                 written.addListener(done ->
@@ -295,6 +297,11 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
 
     private final class FrameListener extends Http2EventAdapter {
         @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            retirement.readSettings(settings);
+        }
+
+        @Override
         public void onHeadersRead(
                 ChannelHandlerContext context,
                 int streamId,
@@ -318,6 +325,10 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
                 requests.put(streamId, request);
                 request.inputEnded = endOfStream;
                 request.start(headers);
+                if (retirement.isPending() && requests.size() > 1) {
+                    // Otherwise a busy connection would never be without an open stream.
+                    request.refuseForShutdown();
+                }
             }
             if (endOfStream) {
                 onDataRead(context, streamId, Unpooled.EMPTY_BUFFER, 0, true);

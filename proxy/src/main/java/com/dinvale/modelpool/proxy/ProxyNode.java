@@ -192,7 +192,7 @@ public final class ProxyNode implements RunningNode {
                 .join();
         ConnectionDrain drain =
                 new ConnectionDrain(context.openCallCount()::get, connections::size, settings.drainTimeout());
-        drain.awaitCalls(DRAIN_GRACE.toNanos());
+        drain.awaitCalls();
         context.router().close();
         drain.awaitConnections(() -> visitConnections(CallerConnection::closeIfIdle));
         loops.forEach(NodeLoop::close);

@@ -26,10 +26,13 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -231,11 +234,43 @@ class ConnectionEdgesTest {
     }
 
     @Test
-    void idleConnectionHasAReplyForARequestThatCrossesTheExit() throws IOException {
+    void idleConnectionIsClosedWithoutAnUnrequestedReply() throws IOException {
         sendHttp1(formatRequest("echo", ""));
         readReply();
         startDrain();
-        assertThat(readReply()).startsWith("http/1.1 503").contains("modelpool-reason: draining", "connection: close");
+        assertThat(input.readAllBytes()).asString(US_ASCII).isEmpty();
+    }
+
+    @Test
+    void idleConnectionHasAReplyForARequestDuringTheDrain() throws IOException {
+        sendHttp1(formatRequest("echo", ""));
+        readReply();
+        startDrain();
+        stopped.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+        sendHttp1(formatRequest("echo", ""));
+        assertThat(readReply()).contains("connection: close");
+    }
+
+    @Test
+    void clientThatDropsStreamsGetsGoAwayOnlyAfterItsReply() throws Exception {
+        startStream("echo", BODY.length());
+        // Python's h2 restates the defaults of the header table size and the frame size.
+        writeFrame(Http2FrameTypes.SETTINGS, 0, 0, HexFormat.of().parseHex("000100001000" + "000500004000"));
+        writeFrame(Http2FrameTypes.PING, 0, 0, new byte[8]);
+        readFrameTypesUntil(frame -> frame.type() == Http2FrameTypes.PING);
+        startDrain();
+        stopped.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+        writeFrame(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 1, BODY.getBytes(US_ASCII));
+        assertThat(readFrameTypesUntil(Frame::endsStream)).doesNotContain((int) Http2FrameTypes.GO_AWAY);
+        assertThat(readFrame().type()).isEqualTo(Http2FrameTypes.GO_AWAY);
+    }
+
+    private List<Integer> readFrameTypesUntil(Predicate<Frame> isLast) throws IOException {
+        List<Integer> types = new ArrayList<>();
+        for (Frame frame = readFrame(); !isLast.test(frame); frame = readFrame()) {
+            types.add(frame.type());
+        }
+        return types;
     }
 
     @Test
@@ -247,7 +282,7 @@ class ConnectionEdgesTest {
             byteCount += readFrame().payloadBytes();
         }
         startDrain();
-        stopped.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+        stopped.copy().completeOnTimeout(null, 4, TimeUnit.SECONDS).join();
         do {
             writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 0, new byte[] {0, 0, 0, 1});
         } while (!readFrame().endsStream());

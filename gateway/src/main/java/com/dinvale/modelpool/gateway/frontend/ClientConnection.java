@@ -34,7 +34,7 @@ final class ClientConnection implements Executor {
     interface Protocol {
         void checkTimeouts(long nowNanos);
 
-        /** Asks the client to send its next requests on another connection. */
+        /** Asks the client to send its next requests on another connection. Repeated at each sweep. */
         void retireConnection();
 
         /** Ends the open calls, each with a reply. */
@@ -169,7 +169,7 @@ final class ClientConnection implements Executor {
         long ageNanos = getNanos() - openedNanos;
         long delayNanos = state.tuning.balancerDelayNanos();
         if (state.maxConnectionAgeNanos > 0 && ageNanos > delayNanos) {
-            maxAgeNanos = Math.min(maxAgeNanos, ageNanos + drawNanos(delayNanos, 1, 4));
+            maxAgeNanos = Math.min(maxAgeNanos, ageNanos + drawNanos(delayNanos, 1, 3.7));
         }
     }
 
@@ -179,10 +179,8 @@ final class ClientConnection implements Executor {
     }
 
     void retire() {
-        if (!retired) {
-            retired = true;
-            protocol.retireConnection();
-        }
+        retired = true;
+        protocol.retireConnection();
     }
 
     boolean isRetired() {

@@ -126,7 +126,7 @@ public final class Frontend implements MeterBinder, AutoCloseable {
         waitUntil(() -> false, Duration.ofNanos(state.tuning.drainGraceNanos()));
         stopAdmission.run();
         ConnectionDrain drain = new ConnectionDrain(state.openCallCount::get, state.connections::size, timeout);
-        boolean finished = drain.awaitCalls(state.tuning.drainGraceNanos());
+        boolean finished = drain.awaitCalls();
 
         drain.awaitConnections(
                 () -> state.connections.forEach(connection -> connection.execute(connection::closeForShutdown)));

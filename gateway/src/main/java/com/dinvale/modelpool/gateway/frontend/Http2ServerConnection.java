@@ -2,6 +2,7 @@ package com.dinvale.modelpool.gateway.frontend;
 
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.RequestTrace;
+import com.dinvale.modelpool.transport.http.Http2Retirement;
 import com.dinvale.modelpool.transport.http.HttpHandler;
 import com.dinvale.modelpool.transport.http.LingeringClose;
 import io.netty.buffer.ByteBuf;
@@ -52,6 +53,7 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     private final Http2Connection.PropertyKey callKey;
     private final Http2ReplyBatch replyBatch;
     private final UploadWindows windows;
+    private final Http2Retirement retirement = new Http2Retirement(this);
     private final Runnable flushTask = this::flushWrites;
     private @Nullable ChannelHandlerContext context;
     private boolean flushScheduled;
@@ -225,6 +227,7 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     }
 
     private ChannelFuture finishReply(Http2Stream stream, ChannelFuture written) {
+        retirement.recordReply(stream);
         if (isReceiving(stream)) {
             // Tells a client that is still sending to stop.
             written.addListener(done -> scheduleTask(
@@ -275,19 +278,22 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
         client.moveIfNeeded();
     }
 
-    /** The last stream id is the maximum, so that no stream in transit is lost. */
     @Override
     public void retireConnection() {
-        sendGoAway(Integer.MAX_VALUE);
+        retirement.startRetirement(state.draining);
+        if (retirement.isPending()) {
+            scheduleFlush();
+        }
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        retirement.writeGoAwayIfDue(context);
+        super.flush(context);
     }
 
     private void sendGoAway(int lastStreamId) {
-        goAway(
-                getContext(),
-                lastStreamId,
-                Http2Error.NO_ERROR.code(),
-                Unpooled.EMPTY_BUFFER,
-                getContext().newPromise());
+        retirement.writeGoAway(getContext(), lastStreamId);
         scheduleFlush();
     }
 
@@ -324,7 +330,7 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
         List<StreamCall> calls = listCalls();
         calls.forEach(call -> call.checkTimeout(nowNanos));
         long timeoutNanos = state.getIdleTimeoutNanos(true);
-        if (client.isRetired()) {
+        if (connection().goAwaySent()) {
             timeoutNanos = Math.min(timeoutNanos, state.tuning.transferTimeoutNanos());
         }
         if (!calls.isEmpty() || active) {
@@ -359,6 +365,11 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
     }
 
     private final class FrameListener extends Http2EventAdapter {
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            retirement.readSettings(settings);
+        }
+
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext context,

@@ -339,14 +339,10 @@ final class RestConnection extends HttpRequestDecoder implements ClientConnectio
         }
     }
 
-    /** A request may be in transit, so its reply is sent ahead. */
     @Override
     public void closeIfIdle() {
         if (!replyPending && !receiving && actualReadableBytes() == 0) {
-            replyPending = true;
-            keepAlive = false;
-            headOnly = false;
-            writeReply(client.getLoop().restReplies.encodeFailure(state.createDrainingFailure("")));
+            client.closeAfterDelivery();
         }
     }
 

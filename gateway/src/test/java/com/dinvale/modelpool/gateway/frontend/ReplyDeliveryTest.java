@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.testing.ExpectedFailure;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -155,7 +157,6 @@ class ReplyDeliveryTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-goaway-drops-streams.md", message = "GOAWAY while a stream was open")
     void retirementWaitsForOpenStreams() throws IOException {
         try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
             int streamId = client.sendInference(createRequest("hold", new byte[1]));
@@ -167,6 +168,49 @@ class ReplyDeliveryTest {
             assertThat(client.goAwayReceived)
                     .as("GOAWAY while a stream was open")
                     .isFalse();
+        }
+    }
+
+    /** Sends the settings that Python's h2 restates although they are the protocol's defaults. */
+    private RawGrpcClient connectLikePythonH2() throws IOException {
+        RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort());
+        client.writeFrame(Http2FrameTypes.SETTINGS, 0, 0, HexFormat.of().parseHex("000100001000" + "000500004000"));
+        return client;
+    }
+
+    private void retireConnections() {
+        fixture.state.connections.forEach(connection ->
+                CompletableFuture.runAsync(connection::retire, connection).join());
+        sweepAfter(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void sequentialClientThatDropsStreamsGetsGoAwayAfterItsReply() throws IOException {
+        try (RawGrpcClient client = connectLikePythonH2()) {
+            int streamId = client.sendInference(createRequest("hold", new byte[1]));
+            fixture.waitUntil("the call", () -> !fixture.heldReplies.isEmpty());
+            retireConnections();
+            fixture.releaseHeldCalls();
+            client.readResponse(streamId);
+            assertThat(client.goAwayReceived).isFalse();
+            client.readFrame();
+            assertThat(client.goAwayReceived).isTrue();
+        }
+    }
+
+    @Test
+    void concurrentClientThatDropsStreamsKeepsItsConnection() throws IOException {
+        try (RawGrpcClient client = connectLikePythonH2()) {
+            int streamId = client.sendInference(createRequest("hold", new byte[1]));
+            client.callMethod("ModelInfer", createRequest("echo", new byte[1]));
+            fixture.waitUntil("the call", () -> !fixture.heldReplies.isEmpty());
+            retireConnections();
+            fixture.releaseHeldCalls();
+            client.readResponse(streamId);
+            assertThat(client.callMethod("ModelInfer", createRequest("echo", new byte[1]))
+                            .trailers())
+                    .containsEntry("grpc-status", "0");
+            assertThat(client.goAwayReceived).isFalse();
         }
     }
 }

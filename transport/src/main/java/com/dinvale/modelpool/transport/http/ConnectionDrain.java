@@ -18,6 +18,9 @@ public final class ConnectionDrain {
     /** The least time for the replies to the calls that outlast the drain timeout. */
     private static final long MIN_CLOSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The longer a connection has been idle, the less likely a request is to cross its close. */
+    private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long LISTENER_CLOSE_DELAY_MILLIS = 2;
     private static final int MAX_TTL = 255;
     private static final ChannelOption<Integer> IP_MINTTL = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
@@ -52,17 +55,17 @@ public final class ConnectionDrain {
     }
 
     /**
-     * Waits until no call is open, and no connection has closed for {@code quietNanos}: a client's pool learns of the drain
+     * Waits until no call is open, and no connection has closed for {@link #QUIET_NANOS}: a client's pool learns of the drain
      * one connection at a time. Returns false if calls are open at the timeout.
      */
-    public boolean awaitCalls(long quietNanos) {
+    public boolean awaitCalls() {
         int lastCount = connectionCount.getAsInt();
         long changeNanos = System.nanoTime();
         for (long nowNanos = changeNanos; nowNanos - endNanos < 0; nowNanos = System.nanoTime()) {
             int count = connectionCount.getAsInt();
             changeNanos = count == lastCount ? changeNanos : nowNanos;
             lastCount = count;
-            if (openCallCount.getAsInt() == 0 && (count == 0 || nowNanos - changeNanos >= quietNanos)) {
+            if (openCallCount.getAsInt() == 0 && (count == 0 || nowNanos - changeNanos >= QUIET_NANOS)) {
                 return true;
             }
             LockSupport.parkNanos(POLL_PERIOD_NANOS);
