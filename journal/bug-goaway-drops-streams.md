@@ -1,11 +1,23 @@
-# Clients that drop their streams at a graceful GOAWAY lose requests (open)
+# Clients that drop their streams at a graceful GOAWAY lost requests
 
 **Found by** a model-run check whose client used Python's h2.
 
-**Symptom.** Open requests are lost when another gateway starts, and every 30 minutes.
+**Symptom.** Open requests were lost when another gateway started, every 30 minutes, and at SIGTERM.
 
 **Cause.** RFC 9113 lets streams finish after a GOAWAY, but such a client treats it as the end of the connection.
 
-**Fix.** None. GOAWAY is the only way to move an HTTP/2 client. Waiting for an instant without streams would never move a busy client, and a request in transit would still be lost. `--max-connection-age 0s` sends none before SIGTERM.
+**Fix.** `Http2Retirement`, in the gateway and the proxy, writes the GOAWAY together with a reply that leaves no stream open.
 
-**Test.** `ReplyDeliveryTest.retirementWaitsForOpenStreams` is expected to fail.
+| Client | While the server runs | At SIGTERM |
+|---|---|---|
+| Sends the settings of h2, one stream at a time | With its next reply | The same |
+| Sends them, and has had two streams open | Never, because a request may be in transit at any moment | New requests get `DRAINING` until the last reply |
+| Any other | With such a reply, or after 1 s | At once |
+
+Waiting without a limit for every client would never move a busy gRPC channel, and would refuse its calls at SIGTERM.
+A client's behaviour cannot be probed, since a GOAWAY cannot be taken back. A limit of zero streams would stall new calls
+for as long as the longest open one. A request of h2 that crosses the GOAWAY is above its last stream id, which says that it may be repeated.
+
+**Cost.** A connection of h2 with concurrent requests is not rebalanced.
+
+**Test.** `ReplyDeliveryTest.retirementWaitsForOpenStreams` and the two after it; `ConnectionEdgesTest.clientThatDropsStreamsGetsGoAwayOnlyAfterItsReply`.

@@ -6,8 +6,8 @@
 
 **Cause.** The drain ended at the first instant without an open call, and closed connections with unread requests.
 
-**Fix.** `ConnectionDrain` waits until no connection has closed for 0.5 s. Waiting alone leaves a race, so each idle HTTP/1.1 connection then gets a `DRAINING` reply ahead of its next request, and each HTTP/2 one a GOAWAY with its last stream. The proxy shares this, and the graceful close of its ports.
+**Fix.** `ConnectionDrain` waits until no connection has closed for 2 s. Every request in that time gets a reply with `Connection: close`, and each HTTP/2 connection then a GOAWAY with its last stream. The proxy shares this, and the graceful close of its ports. A reply ahead of the request was [withdrawn](bug-unrequested-reply.md).
 
-**Cost.** An exit takes at least 0.6 s longer while connections are open. Some clients log the reply that they did not request.
+**Cost.** An exit takes 2 s longer while idle connections are open.
 
-**Test.** `ConnectionEdgesTest.idleConnectionHasAReplyForARequestThatCrossesTheExit`.
+**Test.** `ConnectionEdgesTest.idleConnectionHasAReplyForARequestDuringTheDrain`.

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.client.routing.BodyBuffer;
 import com.dinvale.modelpool.client.routing.BufferBudget;
 import com.dinvale.modelpool.client.routing.Connector;
 import com.dinvale.modelpool.client.routing.GatewayRequest;
@@ -32,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class ModelPoolClient implements AutoCloseable {
 
     private final EventLoopGroup loopGroup;
     private final BufferBudget budget = new BufferBudget(MAX_BUFFER_BYTES);
+    private final AtomicBoolean closing = new AtomicBoolean();
     private final GatewayRouter router;
     private final List<AsciiString> headerFields;
     private final Executor callbackExecutor;
@@ -134,20 +137,18 @@ public final class ModelPoolClient implements AutoCloseable {
                                 .noneMatch(input -> input.getData().isDirect())
                 ? encoded
                 : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(encoded));
-        long callBytes = (long) message.readableBytes() + BufferBudget.CALL_OVERHEAD_BYTES;
-        boolean critical = router.isCritical(request.model());
-        if (!budget.tryReserve(callBytes, message.readableBytes(), critical)) {
+        BodyBuffer body = new BodyBuffer(budget, router.isCritical(request.model()));
+        if (!body.tryWrapRequest(message)) {
             return CompletableFuture.completedFuture(new InferenceReply.Overload(
                     router.createFailure(Reason.NO_CAPACITY, request.model(), budget.describeExhaustion())));
         }
         CompletableFuture<InferenceReply> reply = new CompletableFuture<>();
-        reply.whenComplete((value, error) -> budget.release(callBytes, critical));
         GatewayRequest routed = new GatewayRequest(
                 request.model(),
                 HttpMethod.POST.asciiName(),
                 path,
                 headerFields,
-                message,
+                body,
                 startNanos,
                 request.timeout().toNanos());
         try {
@@ -158,7 +159,7 @@ public final class ModelPoolClient implements AutoCloseable {
                 }
             });
         } catch (RejectedExecutionException e) {
-            reply.cancel(false);
+            body.release();
             throw new IllegalStateException("the client is closed", e);
         }
         return reply;
@@ -166,13 +167,13 @@ public final class ModelPoolClient implements AutoCloseable {
 
     /** Ends the calls in progress without a result, and closes the connections. */
     @Override
-    public synchronized void close() {
-        if (!loopGroup.isShuttingDown()) {
+    public void close() {
+        if (closing.compareAndSet(false, true)) {
             router.close();
-            var stopped = loopGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-            if (!router.getLoop(true).inEventLoop() && !router.getLoop(false).inEventLoop()) {
-                stopped.awaitUninterruptibly();
-            }
+            loopGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        }
+        if (!router.getLoop(true).inEventLoop() && !router.getLoop(false).inEventLoop()) {
+            loopGroup.terminationFuture().awaitUninterruptibly();
         }
     }
 

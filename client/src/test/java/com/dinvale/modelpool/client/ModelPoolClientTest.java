@@ -305,6 +305,19 @@ class ModelPoolClientTest {
     }
 
     @Test
+    void callbackMayCloseTheClientWhileAnotherThreadDoes() throws InterruptedException {
+        first.holding = true;
+        ModelPoolClient client = ModelPoolClient.builder(List.of(first.address))
+                .setCallbackExecutor(Runnable::run)
+                .build();
+        var pending = client.inferAsync(REQUEST).whenComplete((_, _) -> client.close());
+        waitUntil(() -> !first.arrivalNanos.isEmpty());
+        assertThat(CompletableFuture.runAsync(client::close, Thread::startVirtualThread))
+                .succeedsWithin(TIMEOUT);
+        assertThat(pending).succeedsWithin(TIMEOUT).isInstanceOf(Fallback.class);
+    }
+
+    @Test
     void namesAnUnreachableGatewayInAnOverload() throws InterruptedException {
         first.close();
         try (ModelPoolClient client =

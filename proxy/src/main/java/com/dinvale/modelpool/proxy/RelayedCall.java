@@ -198,8 +198,7 @@ final class RelayedCall implements ReplyListener {
         if (body == null) {
             body = new BodyBuffer(caller.context.budget(), critical);
         }
-        body.append(data);
-        if (!body.isWithinBudget()) {
+        if (!body.tryAppendRequest(data)) {
             refuse(Reason.NO_CAPACITY, caller.context.budget().describeExhaustion());
         }
     }

@@ -49,6 +49,12 @@ final class FakeGateway implements AutoCloseable {
     /** If not null, the body of every result. */
     volatile byte[] result;
 
+    /** No result is sent before this completes. */
+    volatile CompletableFuture<Void> resultsReleased = CompletableFuture.completedFuture(null);
+
+    /** Gateways of 0.3.0 send no {@code content-length}. */
+    volatile boolean announcingLength = true;
+
     final AtomicInteger pingCount = new AtomicInteger();
     /** The reason with which requests are refused, or null. */
     volatile String refusal;
@@ -161,12 +167,17 @@ final class FakeGateway implements AutoCloseable {
                 if (!held) {
                     ByteBuf content = result == null ? body : Unpooled.wrappedBuffer(result);
                     headers.set("modelpool-worker", "worker-7");
-                    loop.schedule(delayMillis * 1_000_000L, () -> writeReply(context, headers, content));
+                    long delayNanos = delayMillis * 1_000_000L;
+                    resultsReleased.thenRunAsync(
+                            () -> loop.schedule(delayNanos, () -> writeReply(context, headers, content)), loop);
                 }
             }
         }
 
         private void writeReply(ChannelHandlerContext context, Http2Headers headers, ByteBuf content) {
+            if (announcingLength) {
+                headers.setInt("content-length", content.readableBytes());
+            }
             context.write(new DefaultHttp2HeadersFrame(headers));
             context.writeAndFlush(new DefaultHttp2DataFrame(content, !truncated));
         }

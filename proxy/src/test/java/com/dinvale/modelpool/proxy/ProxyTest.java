@@ -4,13 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.client.InferenceReply;
 import com.dinvale.modelpool.client.InferenceRequest;
 import com.dinvale.modelpool.client.ModelPoolClient;
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,10 +70,15 @@ class ProxyTest {
     }
 
     private void startProxy(String host, FakeGateway... gateways) {
-        proxy = ProxyNode.start(new ProxySettings(
+        proxy = createProxy(host, new Security(null, true), gateways);
+        waitUntil(() -> readMetric("gateways_ready") == 2 * gateways.length);
+    }
+
+    private static ProxyNode createProxy(String host, Security security, FakeGateway... gateways) {
+        return ProxyNode.start(new ProxySettings(
                 new Address(host, 0),
                 new Address(host, 0),
-                new Security(null, true),
+                security,
                 false,
                 Stream.of(gateways).map(gateway -> gateway.address).toList(),
                 null,
@@ -78,7 +87,6 @@ class ProxyTest {
                 BUFFER_BYTES,
                 Duration.ZERO,
                 Duration.ZERO));
-        waitUntil(() -> readMetric("gateways_ready") == 2 * gateways.length);
     }
 
     @AfterEach
@@ -463,6 +471,7 @@ class ProxyTest {
         waitUntilCriticalIsKnown();
         first.result = new byte[BUFFER_BYTES];
         first.delayMillis = 500;
+        first.arrivals.clear();
         List<Socket> sockets = new ArrayList<>();
         for (int count = 0; count < 6; count++) {
             sockets.add(new Socket(InetAddress.getLoopbackAddress(), proxy.getHttpPort()));
@@ -471,10 +480,10 @@ class ProxyTest {
                     .getOutputStream()
                     .write("POST /v2/models/bulk/infer HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(ISO_8859_1));
         }
-        waitUntil(() -> readMetric("buffered_bytes") > BUFFER_BYTES);
+        waitUntil(() -> first.arrivals.size() == 6 && readMetric("buffered_bytes") >= BUFFER_BYTES / 2.0);
         first.result = null;
         assertThat(infer("critical", "{}").statusCode()).isEqualTo(200);
-        assertThat(readMetric("buffered_bytes")).isLessThan(2.5 * BUFFER_BYTES);
+        assertThat(readMetric("buffered_bytes")).isLessThanOrEqualTo(BUFFER_BYTES);
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             assertThat(sockets.stream()
                             .map(socket -> executor.submit(() -> {
@@ -563,6 +572,25 @@ class ProxyTest {
     }
 
     @Test
+    void sendsNoCallToAServerThatTakesTheAddressOfADiscoveredGateway() {
+        Map<String, FakeGateway> both = Map.of("first", first, "second", second);
+        first.directory = createDirectory("pool", "first", Map.of("first", first));
+        startProxy(first);
+        second.directory = createDirectory("pool", "second", both);
+        first.directory = createDirectory("pool", "first", both);
+        waitUntil(() -> readMetric("gateways_ready") == 4 && second.connections.size() == CONNECTION_COUNT);
+
+        second.directory = GatewayDirectory.newBuilder().setReady(true).build();
+        List.copyOf(second.connections).forEach(connection -> connection.close().syncUninterruptibly());
+        waitUntil(() -> second.connections.size() == CONNECTION_COUNT);
+        IntStream.range(0, 200).forEach(index -> infer("bulk", index % 2 == 0 ? "{}" : "x".repeat(70_000)));
+        assertThat(second.arrivals).isEmpty();
+
+        second.directory = createDirectory("pool", "second", both);
+        waitUntil(() -> infer("bulk", "{}").statusCode() == 200 && !second.arrivals.isEmpty());
+    }
+
+    @Test
     void givesAFallbackToTheCallsThatOutlastTheDrain() {
         startProxy(first);
         first.holding = true;
@@ -636,7 +664,7 @@ class ProxyTest {
             gateway.truncating = true;
         }
         var reply = startCalls("bulk", 1).getFirst();
-        waitUntil(() -> reply.isDone() || readMetric("buffered_bytes") > BUFFER_BYTES);
+        waitUntil(() -> reply.isDone() || readMetric("buffered_bytes") >= BUFFER_BYTES / 2.0);
         (first.arrivals.size() > first.countDuplicates() ? first : second).pause();
         assertThat(reply.join().body().length()).isEqualTo(BUFFER_BYTES);
     }
@@ -649,20 +677,59 @@ class ProxyTest {
         first.delayMillis = 1000;
         var replies = startCalls("bulk", 200);
         waitUntil(() -> replies.stream().filter(CompletableFuture::isDone).count() >= 100);
-        assertThat(readMetric("buffered_bytes")).isLessThan(BUFFER_BYTES + (66 << 20));
+        double bufferedBytes = readMetric("buffered_bytes");
         first.close();
+        assertThat(bufferedBytes).isLessThanOrEqualTo(BUFFER_BYTES);
+    }
+
+    @ParameterizedTest(name = "{0} calls of {1} MiB with results of {2} MiB, length announced {3}")
+    @CsvSource({"1, 0, 40, true", "1, 0, 40, false", "3, 7, 15, true", "20, 0, 1, false"})
+    void holdsNoMoreThanItsBufferLimit(int callCount, int requestMebibytes, int resultMebibytes, boolean announced) {
+        startProxy(first);
+        byte[] result = new byte[resultMebibytes << 20];
+        new Random(1).nextBytes(result);
+        first.result = result;
+        first.announcingLength = announced;
+        first.resultsReleased = new CompletableFuture<>();
+        var replies = Stream.generate(() -> sendRequest(createInference("bulk", "x".repeat(requestMebibytes << 20))))
+                .limit(callCount)
+                .toList();
+        waitUntil(() -> first.arrivals.size() == callCount);
+        first.resultsReleased.complete(null);
+        waitUntil(() -> {
+            assertThat(readMetric("buffered_bytes")).isLessThanOrEqualTo(BUFFER_BYTES);
+            return replies.stream().allMatch(CompletableFuture::isDone);
+        });
+        String expected = new String(result, ISO_8859_1);
+        assertThat(replies).allMatch(reply -> reply.join().body().equals(expected));
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-proxy-exceeds-buffer-limit.md", message = "buffered bytes")
-    void holdsNoMoreThanItsBufferLimit() {
-        startProxy(first);
-        first.result = new byte[BUFFER_BYTES + (8 << 20)];
-        first.truncating = true;
-        var reply = startCalls("bulk", 1).getFirst();
-        waitUntil(() -> reply.isDone() || readMetric("buffered_bytes") > BUFFER_BYTES);
-        double bufferedBytes = readMetric("buffered_bytes");
-        first.close();
-        assertThat(bufferedBytes).as("buffered bytes").isLessThanOrEqualTo(BUFFER_BYTES);
+    void unreadResultCountsAgainstTheLimitWithTls(@TempDir Path directory) throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        authority.issueCertificate(
+                NodeRole.GATEWAY, List.of("127.0.0.1"), Duration.ofDays(1), directory.resolve("tls"));
+        var sockets = TrustedAuthorities.createClientContext(authority.getCertificateFile())
+                .getSocketFactory();
+        ProxyNode secured = createProxy("127.0.0.1", new Security(directory.resolve("tls"), false), first);
+        first.result = new byte[BUFFER_BYTES / 2];
+        try (Socket reader = sockets.createSocket("127.0.0.1", secured.getHttpPort());
+                Socket sender = sockets.createSocket("127.0.0.1", secured.getHttpPort())) {
+            reader.setReceiveBufferSize(256 << 10);
+            assertThat(sendZeroBytes(reader, 0)).isEqualTo("HTTP/1.1 200");
+            assertThat(sendZeroBytes(sender, BUFFER_BYTES / 2)).isEqualTo("HTTP/1.1 429");
+        } finally {
+            secured.drainAndStop();
+        }
+    }
+
+    /** Returns the start of the reply's status line. */
+    private static String sendZeroBytes(Socket socket, int bodyBytes) throws IOException {
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        socket.getOutputStream()
+                .write(("POST /v2/models/bulk/infer HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n")
+                        .getBytes(ISO_8859_1));
+        socket.getOutputStream().write(new byte[bodyBytes]);
+        return new String(socket.getInputStream().readNBytes(12), ISO_8859_1);
     }
 }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.client.routing;
 
+import com.dinvale.modelpool.client.routing.BufferBudget.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -8,13 +9,12 @@ import io.netty.buffer.CompositeByteBuf;
  * A body that counts against a {@link BufferBudget} until its last reference is released. It grows in chunks that the
  * allocator pools, so a large body is neither copied again nor put in fresh pages.
  */
-public final class BodyBuffer extends CompositeByteBuf {
+public sealed class BodyBuffer extends CompositeByteBuf permits ResponseBuffer {
     private static final int MAX_CHUNK_BYTES = 64 << 10;
 
-    private final BufferBudget budget;
+    final BufferBudget budget;
+    long reservedBytes;
     private final boolean critical;
-    private long reservedBytes;
-    private boolean overdrawn;
 
     public BodyBuffer(BufferBudget budget, boolean critical) {
         super(ByteBufAllocator.DEFAULT, /* direct= */ true, Integer.MAX_VALUE);
@@ -22,46 +22,55 @@ public final class BodyBuffer extends CompositeByteBuf {
         this.critical = critical;
     }
 
-    /** Copies {@code data}, also beyond the budget. */
-    public void append(ByteBuf data) {
+    /** Copies {@code data}, which is part of a request. Returns false if it does not fit. */
+    public final boolean tryAppendRequest(ByteBuf data) {
+        return tryAppend(data, Use.ofRequest((long) readableBytes() + data.readableBytes()), Integer.MAX_VALUE);
+    }
+
+    /** Makes {@code request} the contents without a copy, and takes ownership of it. Returns false if it does not fit. */
+    public final boolean tryWrapRequest(ByteBuf request) {
+        boolean fits = tryReserveCapacity(request.readableBytes(), Use.ofRequest(request.readableBytes()));
+        if (fits) {
+            addFlattenedComponents(true, request);
+        }
+        return fits;
+    }
+
+    /** Allocates beyond {@code expectedBytes} only what {@code data} needs. */
+    final boolean tryAppend(ByteBuf data, Use use, long expectedBytes) {
         int missingBytes = data.readableBytes() - writableBytes();
         if (missingBytes > 0) {
-            int chunkBytes = Math.max(missingBytes, Math.min(capacity(), MAX_CHUNK_BYTES));
-            long addedBytes = (long) chunkBytes + (capacity() == 0 ? BufferBudget.CALL_OVERHEAD_BYTES : 0);
-            budget.reserve(addedBytes, critical);
-            reservedBytes += addedBytes;
-            if (overdrawn) {
-                budget.addOverdrawnBytes(addedBytes);
+            long chunkBytes = Math.min(Math.min(capacity(), MAX_CHUNK_BYTES), expectedBytes - capacity());
+            int capacityBytes = capacity() + (int) Math.max(missingBytes, chunkBytes);
+            if (!tryReserveCapacity(capacityBytes, use)) {
+                return false;
             }
-            capacity(capacity() + chunkBytes);
+            capacity(capacityBytes);
         }
         writeBytes(data, data.readerIndex(), data.readableBytes());
+        return true;
     }
 
-    public boolean isWithinBudget() {
-        return budget.isWithinLimit(readableBytes(), critical);
-    }
-
-    /** Whether this is, until its release, the one reply that may exceed the budget. */
-    boolean tryOverdraw() {
-        if (!overdrawn && budget.getOverdraft(critical).compareAndSet(false, true)) {
-            overdrawn = true;
-            budget.addOverdrawnBytes(reservedBytes);
+    private boolean tryReserveCapacity(long capacityBytes, Use use) {
+        long missingBytes = capacityBytes + BufferBudget.CALL_OVERHEAD_BYTES - reservedBytes;
+        if (missingBytes > 0 && !budget.tryReserve(missingBytes, use, critical)) {
+            return false;
         }
-        return overdrawn;
+        reservedBytes += Math.max(0, missingBytes);
+        return true;
     }
 
-    boolean canKeepReply() {
-        return overdrawn || budget.canKeepReply(readableBytes(), critical);
+    final void releaseUnusedBytes() {
+        long unusedBytes = reservedBytes - capacity() - BufferBudget.CALL_OVERHEAD_BYTES;
+        if (unusedBytes > 0) {
+            budget.release(unusedBytes);
+            reservedBytes -= unusedBytes;
+        }
     }
 
     @Override
     protected void deallocate() {
-        budget.release(reservedBytes, critical);
-        if (overdrawn) {
-            budget.addOverdrawnBytes(-reservedBytes);
-            budget.getOverdraft(critical).set(false);
-        }
         super.deallocate();
+        budget.release(reservedBytes);
     }
 }

@@ -1,78 +1,87 @@
 package com.dinvale.modelpool.client.routing;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the bytes of the requests and replies in progress, and keeps a part for critical models. A request that does
- * not fit is refused. A reply has been computed, so it waits instead, and one at a time may exceed the limit, since the
- * requests that fill the budget are released only after their replies. Thread-safe.
+ * Bounds the bytes of the requests and responses in progress, and keeps an eighth for critical models. A request that does
+ * not fit is refused. A large response has been computed, so it waits instead, ahead of later large bodies. Thread-safe.
  */
 public final class BufferBudget {
     /** Larger bodies use a connection and a share of the budget apart from the others. */
     public static final int MAX_SMALL_BYTES = 64 << 10;
 
     /** Approximates the objects of a call. */
-    public static final int CALL_OVERHEAD_BYTES = 1024;
+    static final int CALL_OVERHEAD_BYTES = 1024;
 
-    /** Replies send their first window unasked, so they may exceed the limit by this much. Further ones are dropped. */
-    private static final long MAX_EXCESS_BYTES = 64 << 20;
+    /** Each use may fill the budget to a number of 32nds, so that it leaves room for the more urgent ones. */
+    enum Use {
+        LARGE_BODY(24, 30),
+        /** What a gateway sends of a large response before that has a reservation. */
+        FIRST_WINDOW(26, 31),
+        SMALL_REQUEST(27, 31),
+        SMALL_RESPONSE(28, 32);
+
+        private final int sharedLevel;
+        private final int criticalLevel;
+
+        Use(int sharedLevel, int criticalLevel) {
+            this.sharedLevel = sharedLevel;
+            this.criticalLevel = criticalLevel;
+        }
+
+        static Use ofRequest(long bodyBytes) {
+            return bodyBytes <= MAX_SMALL_BYTES ? SMALL_REQUEST : LARGE_BODY;
+        }
+    }
 
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final AtomicLong criticalBytes = new AtomicLong();
-    /** The part of {@link #reservedBytes} that belongs to the replies with an overdraft. */
-    private final AtomicLong overdrawnBytes = new AtomicLong();
-
-    private final AtomicBoolean criticalOverdraft = new AtomicBoolean();
-    private final AtomicBoolean sharedOverdraft = new AtomicBoolean();
+    private final Queue<Claim> criticalClaims = new ConcurrentLinkedQueue<>();
+    private final Queue<Claim> sharedClaims = new ConcurrentLinkedQueue<>();
 
     public BufferBudget(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
-    /** Reserves {@code addedBytes} for a body that then has {@code bodyBytes}. */
-    public boolean tryReserve(long addedBytes, long bodyBytes, boolean critical) {
-        reserve(addedBytes, critical);
-        if (isWithinLimit(bodyBytes, critical)) {
-            return true;
+    boolean tryReserve(long byteCount, Use use, boolean critical) {
+        long claimedBytes = use == Use.LARGE_BODY ? getClaimedBytes(critical) : 0;
+        return tryReserveUpTo(byteCount, getLimitBytes(use, critical) - claimedBytes);
+    }
+
+    private boolean tryReserveUpTo(long byteCount, long maxTotalBytes) {
+        long previousBytes = reservedBytes.get();
+        while (previousBytes + byteCount <= maxTotalBytes) {
+            if (reservedBytes.compareAndSet(previousBytes, previousBytes + byteCount)) {
+                return true;
+            }
+            previousBytes = reservedBytes.get();
         }
-        release(addedBytes, critical);
         return false;
     }
 
-    void reserve(long byteCount, boolean critical) {
-        reservedBytes.addAndGet(byteCount);
-        if (critical) {
-            criticalBytes.addAndGet(byteCount);
-        }
+    private long getLimitBytes(Use use, boolean critical) {
+        return limitBytes / 32 * (critical ? use.criticalLevel : use.sharedLevel);
     }
 
-    public void release(long byteCount, boolean critical) {
-        reserve(-byteCount, critical);
+    /** Returns the room that a large body leaves for the oldest waiting response of its priority, and of a higher one. */
+    private long getClaimedBytes(boolean critical) {
+        return getOldestClaimBytes(criticalClaims) + (critical ? 0 : getOldestClaimBytes(sharedClaims));
     }
 
-    boolean isWithinLimit(long bodyBytes, boolean critical) {
-        boolean small = bodyBytes <= MAX_SMALL_BYTES;
-        int eighths = critical ? 8 : small ? 7 : 6;
-        // One large reply must not keep the small calls of all models out.
-        long countedBytes = reservedBytes.get() - (small ? overdrawnBytes.get() : 0);
-        return countedBytes <= limitBytes / 8 * eighths || (critical && criticalBytes.get() <= limitBytes / 8);
+    private static long getOldestClaimBytes(Queue<Claim> claims) {
+        Claim oldest = claims.peek();
+        return oldest == null ? 0 : oldest.bodyBytes;
     }
 
-    /** Whether a reply without an overdraft may stay. Small ones and those of critical models are dropped last. */
-    boolean canKeepReply(long bodyBytes, boolean critical) {
-        int eighths = critical ? 8 : bodyBytes <= MAX_SMALL_BYTES ? 7 : 6;
-        return reservedBytes.get() - overdrawnBytes.get() <= limitBytes + MAX_EXCESS_BYTES / 8 * eighths;
+    void release(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
     }
 
-    void addOverdrawnBytes(long byteCount) {
-        overdrawnBytes.addAndGet(byteCount);
-    }
-
-    /** Returns the flag that is set while a reply of this priority may exceed the limit. */
-    AtomicBoolean getOverdraft(boolean critical) {
-        return critical ? criticalOverdraft : sharedOverdraft;
+    /** Returns how much of one response may be in memory. */
+    long getMaxResponseBytes() {
+        return Math.min(limitBytes / 2, ResponseBuffer.MAX_BYTES);
     }
 
     public long getReservedBytes() {
@@ -81,5 +90,51 @@ public final class BufferBudget {
 
     public String describeExhaustion() {
         return "the caller's buffer limit of " + limitBytes + " bytes for calls in progress is reached";
+    }
+
+    /** A response's demand for a reservation of its whole length. Used by one thread at a time. */
+    final class Claim {
+        final long bodyBytes;
+        private final boolean critical;
+        private final Queue<Claim> queue;
+        private boolean queued;
+        private boolean granted;
+
+        Claim(long bodyBytes, boolean critical) {
+            this.bodyBytes = bodyBytes;
+            this.critical = critical;
+            queue = critical ? criticalClaims : sharedClaims;
+        }
+
+        long getReservationBytes() {
+            return bodyBytes + CALL_OVERHEAD_BYTES;
+        }
+
+        boolean isGranted() {
+            return granted;
+        }
+
+        /** Reserves what {@code heldBytes} lacks of {@link #getReservationBytes}, or joins the queue. */
+        boolean tryGrant(long heldBytes) {
+            long missingBytes = Math.max(0, getReservationBytes() - heldBytes);
+            granted = equals(queue.peek())
+                    ? tryReserveUpTo(
+                            missingBytes,
+                            getLimitBytes(Use.LARGE_BODY, critical) - (critical ? 0 : getClaimedBytes(true)))
+                    : tryReserve(missingBytes, Use.LARGE_BODY, critical);
+            if (granted) {
+                withdraw();
+            } else if (!queued) {
+                queued = queue.add(this);
+            }
+            return granted;
+        }
+
+        void withdraw() {
+            if (queued) {
+                queued = false;
+                queue.remove(this);
+            }
+        }
     }
 }

@@ -1,17 +1,20 @@
 package com.dinvale.modelpool.client.routing;
 
-import com.dinvale.modelpool.api.pool.ModelSchema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 stream to a gateway, with the response so far. Unless it is cancelled, it gets one callback. */
 abstract class Exchange {
-    /** Above a gateway's limit on a reply. */
-    static final int MAX_RESPONSE_BYTES = 2 * ModelSchema.MAX_REQUEST_BYTES;
+    private static final int GRPC_PREFIX_BYTES = 5;
 
     int streamId;
+    /** Whether the stream has more than its first window. */
+    boolean windowOpened;
 
     /** Bytes that were read, but not yet returned to the stream's window. */
     private int withheldBytes;
@@ -20,7 +23,7 @@ abstract class Exchange {
     private final boolean critical;
     private @Nullable Http2Headers headers;
     private @Nullable Http2Headers trailers;
-    private @Nullable BodyBuffer body;
+    private @Nullable ResponseBuffer body;
 
     Exchange(BufferBudget budget, boolean critical) {
         this.budget = budget;
@@ -45,27 +48,42 @@ abstract class Exchange {
         }
     }
 
-    /** The response was cancelled, because it exceeds {@link #MAX_RESPONSE_BYTES} or the buffers. */
+    /** The response was cancelled, because it does not fit the buffers. */
     void onOverflow(String cause) {
         onLost(cause, true);
     }
 
+    /** The response has begun, and waits for buffers. May be repeated. */
+    void onBufferShortage() {}
+
     /** Returns false if the response does not fit. */
-    final boolean readData(ByteBuf data, int paddingBytes) {
+    final boolean readData(ByteBuf data, int paddingBytes) throws IOException {
         if (body == null) {
-            body = new BodyBuffer(budget, critical);
+            body = new ResponseBuffer(budget, critical, findLength(data));
         }
         withheldBytes += data.readableBytes() + paddingBytes;
-        body.append(data);
-        return body.readableBytes() <= MAX_RESPONSE_BYTES && body.canKeepReply();
+        return body.tryAppendResponse(data);
+    }
+
+    /** Returns -1 if neither the headers nor the body's {@code firstData} announce the length. */
+    private long findLength(ByteBuf firstData) {
+        if (headers == null) {
+            return -1;
+        }
+        boolean grpc = AsciiString.of(headers.get(HttpHeaderNames.CONTENT_TYPE, AsciiString.EMPTY_STRING))
+                .startsWith("application/grpc");
+        return grpc && firstData.readableBytes() >= GRPC_PREFIX_BYTES
+                ? GRPC_PREFIX_BYTES + firstData.getUnsignedInt(firstData.readerIndex() + 1)
+                : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
     }
 
     /** Returns the bytes by which the stream's window may grow; none while the response must wait for buffers. */
     final int takeWindowCredit() {
-        // A response that fits its first window needs no credit, and must not take the overdraft from one that does.
-        if (body == null
-                || body.readableBytes() < GatewayConnection.STREAM_WINDOW_BYTES / 2
-                || !(body.isWithinBudget() || body.tryOverdraw())) {
+        if (body == null || !body.isLarge()) {
+            return 0;
+        }
+        if (!body.tryReserveWhole()) {
+            onBufferShortage();
             return 0;
         }
         int creditBytes = withheldBytes;
@@ -81,11 +99,24 @@ abstract class Exchange {
         if (headers == null) {
             discardResponse();
             onLost("the response has no headers", true);
-        } else {
-            ByteBuf received = body != null ? body : Unpooled.EMPTY_BUFFER;
-            body = null;
-            onResponse(new GatewayResponse(headers, received, trailers));
+            return;
         }
+        try {
+            if (body != null) {
+                body.finishBody();
+            }
+        } catch (IOException e) {
+            discardResponse();
+            onOverflow(describeFileError(e));
+            return;
+        }
+        ByteBuf received = body != null ? body : Unpooled.EMPTY_BUFFER;
+        body = null;
+        onResponse(new GatewayResponse(headers, received, trailers));
+    }
+
+    static String describeFileError(IOException error) {
+        return "the response exceeds half of the caller's buffer limit, and its temporary file failed: " + error;
     }
 
     final void discardResponse() {

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.Failure;
 import com.dinvale.modelpool.api.PauseAwareClock;
+import com.dinvale.modelpool.client.routing.GatewayConnection.Verdict;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
@@ -30,6 +31,7 @@ final class Gateway {
 
     private final Context context;
     private final Address address;
+    private final boolean discovered;
     private final AsciiString scheme;
     private final AsciiString authority;
     /** Every open connection, retired ones included. */
@@ -43,7 +45,9 @@ final class Gateway {
     private boolean ready = true;
     private boolean removed;
 
-    Gateway(Context context, Address address) {
+    /** If {@code discovered}, each connection gets calls only after the server has confirmed its identity on it. */
+    Gateway(Context context, Address address, boolean discovered) {
+        this.discovered = discovered;
         this.context = context;
         this.address = address;
         scheme = AsciiString.of(context.connector().usesTls() ? "https" : "http");
@@ -66,6 +70,12 @@ final class Gateway {
 
     boolean isConnecting() {
         return small.isConnecting() || large.isConnecting();
+    }
+
+    List<GatewayConnection> listUnconfirmedConnections() {
+        return connections.stream()
+                .filter(GatewayConnection::needsIdentityCheck)
+                .toList();
     }
 
     boolean isSilent() {
@@ -153,6 +163,7 @@ final class Gateway {
 
         private GatewayConnection openConnection() {
             GatewayConnection opened = GatewayConnection.create(this, context.clock());
+            opened.setVerdict(discovered ? Verdict.PENDING : Verdict.CONFIRMED);
             openedNanos = System.nanoTime();
             established = false;
             connections.removeIf(GatewayConnection::isClosed);

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,8 +25,15 @@ final class GatewayConnection extends BatchingHttp2Handler {
     /** A connection is replaced before its stream ids run out. */
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 16;
 
-    /** What a response may hold before the buffer budget has a say. It allows 100 MB/s at a round trip of 5 ms. */
-    static final int STREAM_WINDOW_BYTES = 1 << 20;
+    /** The window of a response that has its buffers. It allows 100 MB/s at a round trip of 5 ms. */
+    private static final int STREAM_WINDOW_BYTES = 1 << 20;
+
+    /** Whether the server is the gateway that the caller means. */
+    enum Verdict {
+        PENDING,
+        CONFIRMED,
+        REFUTED
+    }
 
     interface Listener {
         void onEstablished();
@@ -39,6 +47,7 @@ final class GatewayConnection extends BatchingHttp2Handler {
     private final PauseAwareClock clock;
 
     private final IntObjectMap<Exchange> exchanges = new IntObjectHashMap<>();
+    private Verdict verdict = Verdict.CONFIRMED;
     private boolean established;
     private boolean retired;
     private boolean closed;
@@ -61,9 +70,18 @@ final class GatewayConnection extends BatchingHttp2Handler {
         decoder.frameListener(frameListener);
     }
 
-    /** Whether the gateway has not yet sent its settings. */
+    /** Whether the gateway has not yet sent its settings or its identity. */
     boolean isConnecting() {
-        return !established && !retired;
+        return (!established || verdict == Verdict.PENDING) && !retired;
+    }
+
+    void setVerdict(Verdict verdict) {
+        this.verdict = verdict;
+    }
+
+    /** Whether the server can be asked for its identity, has not confirmed it, and is not being asked. */
+    boolean needsIdentityCheck() {
+        return verdict != Verdict.CONFIRMED && exchanges.isEmpty() && canOpenStream();
     }
 
     boolean isRetired() {
@@ -75,6 +93,10 @@ final class GatewayConnection extends BatchingHttp2Handler {
     }
 
     boolean canSend() {
+        return verdict == Verdict.CONFIRMED && canOpenStream();
+    }
+
+    private boolean canOpenStream() {
         return established && !retired && connection().local().canOpenStream();
     }
 
@@ -126,14 +148,26 @@ final class GatewayConnection extends BatchingHttp2Handler {
         for (Exchange exchange : exchanges.values()) {
             int creditBytes = exchange.takeWindowCredit();
             if (creditBytes > 0) {
-                executeLater(() -> returnWindowCredit(exchange.streamId, creditBytes));
+                executeLater(() -> returnWindowCredit(exchange, creditBytes));
             }
         }
     }
 
-    private void returnWindowCredit(int streamId, int creditBytes) {
+    private void openWindow(Exchange exchange, Http2Stream stream) throws Http2Exception {
+        if (!exchange.windowOpened) {
+            exchange.windowOpened = true;
+            decoder().flowController().incrementWindowSize(stream, STREAM_WINDOW_BYTES - BufferBudget.MAX_SMALL_BYTES);
+        }
+    }
+
+    private void returnWindowCredit(Exchange exchange, int creditBytes) {
+        Http2Stream stream = connection().stream(exchange.streamId);
+        if (stream == null) {
+            return;
+        }
         try {
-            decoder().flowController().consumeBytes(connection().stream(streamId), creditBytes);
+            openWindow(exchange, stream);
+            decoder().flowController().consumeBytes(stream, creditBytes);
             scheduleFlush();
         } catch (Http2Exception e) {
             closeConnection(describeError(e));
@@ -295,18 +329,28 @@ final class GatewayConnection extends BatchingHttp2Handler {
 
         @Override
         public int onDataRead(
-                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+                throws Http2Exception {
             Exchange exchange = exchanges.get(streamId);
             if (exchange == null) {
                 return data.readableBytes() + padding;
             }
-            if (!exchange.readData(data, padding)) {
+            try {
+                if (!exchange.readData(data, padding)) {
+                    cancelExchange(exchange);
+                    exchange.onOverflow("the response does not fit the caller's buffers");
+                } else if (endOfStream) {
+                    finishExchange(exchange);
+                }
+            } catch (IOException e) {
                 cancelExchange(exchange);
-                exchange.onOverflow("the response does not fit the caller's buffers");
-            } else if (endOfStream) {
-                finishExchange(exchange);
+                exchange.onOverflow(Exchange.describeFileError(e));
             }
-            return exchange.takeWindowCredit();
+            int creditBytes = exchange.takeWindowCredit();
+            if (creditBytes > 0) {
+                openWindow(exchange, connection().stream(streamId));
+            }
+            return creditBytes;
         }
 
         @Override
@@ -361,7 +405,8 @@ final class GatewayConnection extends BatchingHttp2Handler {
         }
 
         GatewayConnection buildConnection() {
-            Http2Settings settings = new Http2Settings().pushEnabled(false).initialWindowSize(STREAM_WINDOW_BYTES);
+            Http2Settings settings =
+                    new Http2Settings().pushEnabled(false).initialWindowSize(BufferBudget.MAX_SMALL_BYTES);
             return buildHandler(/* server= */ false, settings, WireHeaders.TIMEOUT);
         }
 

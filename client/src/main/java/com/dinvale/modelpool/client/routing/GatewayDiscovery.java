@@ -3,6 +3,7 @@ package com.dinvale.modelpool.client.routing;
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.GatewayDirectory;
+import com.dinvale.modelpool.client.routing.GatewayConnection.Verdict;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateways that one lane connects to: the configured ones, and those that gateways name. A named one gets calls only
- * once it has confirmed its identity, because its address may mean another server where the caller runs. Confined to the
+ * on connections on which it has confirmed its identity, because its address may mean another server where the caller runs,
+ * or pass to one. Confined to the
  * lane's event loop.
  */
 final class GatewayDiscovery {
     private static final AsciiString PATH = AsciiString.cached("/v2/gateways");
     private static final int MAX_DIRECTORY_BYTES = 16 << 20;
+
+    private static final GatewayDirectory ANONYMOUS_DIRECTORY =
+            GatewayDirectory.newBuilder().setReady(true).build();
 
     private record Identity(String clusterId, String gatewayId) {}
 
@@ -65,7 +70,7 @@ final class GatewayDiscovery {
 
     void addConfigured(Address address) {
         if (!members.containsKey(address)) {
-            Gateway gateway = new Gateway(context, address);
+            Gateway gateway = new Gateway(context, address, /* discovered= */ false);
             members.put(address, new Member(gateway, null));
             selector.addGateway(gateway);
         }
@@ -92,6 +97,12 @@ final class GatewayDiscovery {
                 // On its return it has a backlog or lacks links, so it gets calls only after it has answered a poll.
                 member.gateway.setDegraded(true);
             }
+            if (member.expected != null) {
+                member.gateway
+                        .listUnconfirmedConnections()
+                        .forEach(connection ->
+                                requestDirectory(member, connection, new IdentityCheck(member, connection)));
+            }
             if (!onlyNew || !member.polled) {
                 startPoll(member);
             }
@@ -111,8 +122,27 @@ final class GatewayDiscovery {
         if (member.cancelPoll == null && connection != null && !connection.isSilent()) {
             Poll poll = new Poll(member);
             member.cancelPoll = () -> connection.cancelExchange(poll);
-            connection.startExchange(
-                    poll, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+            requestDirectory(member, connection, poll);
+        }
+    }
+
+    private static void requestDirectory(Member member, GatewayConnection connection, Exchange exchange) {
+        connection.startExchange(
+                exchange, member.gateway.createHeaders(HttpMethod.GET.asciiName(), PATH), Unpooled.EMPTY_BUFFER);
+    }
+
+    /** Releases the body. A server without the path, such as a proxy, counts as ready and has no identity. */
+    private static GatewayDirectory parseDirectory(GatewayResponse response) {
+        try {
+            return HttpResponseStatus.OK
+                            .codeAsText()
+                            .contentEquals(response.headers().status())
+                    ? GatewayDirectory.parseFrom(ByteBufUtil.getBytes(response.body()))
+                    : ANONYMOUS_DIRECTORY;
+        } catch (InvalidProtocolBufferException e) {
+            return ANONYMOUS_DIRECTORY;
+        } finally {
+            response.body().release();
         }
     }
 
@@ -145,7 +175,8 @@ final class GatewayDiscovery {
             Identity identity = new Identity(directory.getClusterId(), gatewayId);
             if (!text.isEmpty() && members.values().stream().noneMatch(other -> serves(other, identity))) {
                 members.computeIfAbsent(
-                        Address.parseAddress(text), address -> new Member(new Gateway(context, address), identity));
+                        Address.parseAddress(text),
+                        address -> new Member(new Gateway(context, address, /* discovered= */ true), identity));
             }
         });
     }
@@ -186,6 +217,35 @@ final class GatewayDiscovery {
         List.copyOf(members.values()).forEach(this::removeMember);
     }
 
+    private final class IdentityCheck extends Exchange {
+        private final Member member;
+        private final GatewayConnection connection;
+
+        IdentityCheck(Member member, GatewayConnection connection) {
+            super(budget, true);
+            this.member = member;
+            this.connection = connection;
+        }
+
+        @Override
+        void onResponse(GatewayResponse response) {
+            GatewayDirectory directory = parseDirectory(response);
+            if (new Identity(directory.getClusterId(), directory.getGatewayId()).equals(member.expected)) {
+                connection.setVerdict(Verdict.CONFIRMED);
+                member.gateway.setReady(directory.getReady());
+                context.onChange().run();
+            } else {
+                connection.setVerdict(Verdict.REFUTED);
+            }
+        }
+
+        /** The next round of polls asks again. */
+        @Override
+        void onLost(String cause, boolean reachedGateway) {
+            connection.setVerdict(Verdict.REFUTED);
+        }
+    }
+
     private final class Poll extends Exchange {
         private final Member member;
 
@@ -194,23 +254,14 @@ final class GatewayDiscovery {
             this.member = member;
         }
 
-        /** A server without the path, such as a proxy, is used as it is configured. */
         @Override
         void onResponse(GatewayResponse response) {
             member.cancelPoll = null;
             member.polled = true;
             try {
-                if (HttpResponseStatus.OK
-                        .codeAsText()
-                        .contentEquals(response.headers().status())) {
-                    applyDirectory(member, GatewayDirectory.parseFrom(ByteBufUtil.getBytes(response.body())));
-                } else {
-                    member.gateway.setReady(true);
-                }
-            } catch (InvalidProtocolBufferException | InvalidInputException e) {
+                applyDirectory(member, parseDirectory(response));
+            } catch (InvalidInputException e) {
                 member.gateway.setReady(true);
-            } finally {
-                response.body().release();
             }
         }
 

@@ -48,6 +48,7 @@ final class RoutedCall {
     private long nextAttemptNanos;
     private int attemptCount;
     private boolean possiblyExecuted;
+    private boolean bodyReleased;
     private boolean ended;
 
     RoutedCall(Context context, GatewayRequest request, ModelState model, ReplyListener listener) {
@@ -134,7 +135,9 @@ final class RoutedCall {
     }
 
     private @Nullable Selection selectGateway() {
-        return context.selector().selectGateway(request.body().readableBytes(), this::hasTried);
+        return bodyReleased
+                ? null
+                : context.selector().selectGateway(request.body().readableBytes(), this::hasTried);
     }
 
     private boolean hasTried(Gateway gateway) {
@@ -248,7 +251,8 @@ final class RoutedCall {
         if (!attempts.isEmpty()) {
             return;
         }
-        if (reachedGateway ? mayRetry(model.failoverBudget) : attemptCount < THRESHOLDS.maxAttempts()) {
+        if (!bodyReleased
+                && (reachedGateway ? mayRetry(model.failoverBudget) : attemptCount < THRESHOLDS.maxAttempts())) {
             nextAttemptNanos = System.nanoTime();
             sendOrWait();
         } else {
@@ -307,8 +311,15 @@ final class RoutedCall {
             attempts.get(index).connection.cancelExchange(attempts.get(index));
         }
         attempts.clear();
-        request.body().release();
+        releaseBody();
         context.onEnd().accept(this);
+    }
+
+    private void releaseBody() {
+        if (!bodyReleased) {
+            bodyReleased = true;
+            request.body().release();
+        }
     }
 
     private final class Attempt extends Exchange {
@@ -405,6 +416,14 @@ final class RoutedCall {
         void onLost(String cause, boolean reachedGateway) {
             attempts.remove(this);
             handleLoss(this, cause, reachedGateway);
+        }
+
+        /** Gives up further attempts, because the requests that fill the buffers would wait for their own responses. */
+        @Override
+        void onBufferShortage() {
+            if (!bodyReleased && request.body().readableBytes() > BufferBudget.MAX_SMALL_BYTES) {
+                releaseBody();
+            }
         }
 
         @Override

@@ -10,8 +10,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -168,7 +170,13 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
             body.release();
             return writeLastHeaders(stream, headers);
         }
-        encoder().writeHeaders(context, stream.id(), headers, 0, false, context.newPromise());
+        // The proxy reserves its buffers by the length, which a gRPC message has in its prefix.
+        Http2Headers head = trailers != null
+                ? headers
+                : new DefaultHttp2Headers(false)
+                        .add(headers)
+                        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        encoder().writeHeaders(context, stream.id(), head, 0, false, context.newPromise());
         var written = encoder().writeData(context, stream.id(), body, 0, trailers == null, context.newPromise());
         return trailers == null ? finishReply(stream, written) : writeLastHeaders(stream, trailers);
     }

@@ -1,0 +1,106 @@
+package com.dinvale.modelpool.client.routing;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dinvale.modelpool.client.routing.BufferBudget.Use;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a response. A large one reserves its whole length before it may exceed its first window, so that partial
+ * responses cannot block each other. What exceeds the largest reservation is kept in a temporary file without a name.
+ */
+final class ResponseBuffer extends BodyBuffer {
+    /** A gateway's limit on a result, with room for its framing. */
+    static final int MAX_BYTES = 81 << 20;
+
+    private final BufferBudget.Claim claim;
+    private final boolean announcedLarge;
+    private @Nullable FileChannel file;
+    private long fileBytes;
+
+    /** {@code announcedBytes} is negative if the length is unknown. */
+    ResponseBuffer(BufferBudget budget, boolean critical, long announcedBytes) {
+        super(budget, critical);
+        announcedLarge = announcedBytes > BufferBudget.MAX_SMALL_BYTES;
+        long expectedBytes = announcedBytes < 0 ? MAX_BYTES : announcedBytes;
+        claim = budget.new Claim(Math.min(expectedBytes, budget.getMaxResponseBytes()), critical);
+    }
+
+    /** Whether the response needs more than its first window. */
+    boolean isLarge() {
+        return announcedLarge || readableBytes() >= BufferBudget.MAX_SMALL_BYTES;
+    }
+
+    /** Returns whether the whole length is reserved. If it is not, later large bodies leave room for it. */
+    boolean tryReserveWhole() {
+        if (!claim.isGranted() && claim.tryGrant(reservedBytes)) {
+            reservedBytes = Math.max(reservedBytes, claim.getReservationBytes());
+        }
+        return claim.isGranted();
+    }
+
+    /** Copies {@code data}. Returns false if it does not fit. */
+    boolean tryAppendResponse(ByteBuf data) throws IOException {
+        long totalBytes = readableBytes() + fileBytes + data.readableBytes();
+        if (totalBytes > MAX_BYTES) {
+            return false;
+        }
+        if (totalBytes <= budget.getMaxResponseBytes()) {
+            boolean small = !announcedLarge && totalBytes <= BufferBudget.MAX_SMALL_BYTES;
+            return tryAppend(data, small ? Use.SMALL_RESPONSE : Use.FIRST_WINDOW, claim.bodyBytes);
+        }
+        if (file == null) {
+            file = FileChannel.open(Files.createTempFile("modelpool-result", null), READ, WRITE, DELETE_ON_CLOSE);
+        }
+        for (ByteBuf unwritten = data.slice(); unwritten.isReadable(); ) {
+            fileBytes += unwritten.readBytes(file, fileBytes, unwritten.readableBytes());
+        }
+        return true;
+    }
+
+    /** Makes the whole body readable, and returns the unused part of the reservation. */
+    void finishBody() throws IOException {
+        releaseUnusedBytes();
+        if (file != null) {
+            capacity(writerIndex());
+            addComponent(true, mapFile(file));
+        }
+    }
+
+    /** The mapping ends with the buffer's own last reference, which may outlive this body. */
+    private static ByteBuf mapFile(FileChannel file) throws IOException {
+        Arena arena = Arena.ofShared();
+        ByteBuffer mapped =
+                file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), arena).asByteBuffer();
+        return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, mapped, mapped.capacity()) {
+            @Override
+            protected void deallocate() {
+                super.deallocate();
+                arena.close();
+            }
+        };
+    }
+
+    @Override
+    protected void deallocate() {
+        claim.withdraw();
+        super.deallocate();
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            // The descriptor is released nevertheless, and the contents are no longer needed.
+        }
+    }
+}
