@@ -325,8 +325,7 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
                 requests.put(streamId, request);
                 request.inputEnded = endOfStream;
                 request.start(headers);
-                if (retirement.isPending() && requests.size() > 1) {
-                    // Otherwise a busy connection would never be without an open stream.
+                if (retirement.needsIdleConnection()) {
                     request.refuseForShutdown();
                 }
             }

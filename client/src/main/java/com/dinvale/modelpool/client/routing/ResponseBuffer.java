@@ -78,6 +78,7 @@ final class ResponseBuffer extends BodyBuffer {
     }
 
     /** The mapping ends with the buffer's own last reference, which may outlive this body. */
+    @SuppressWarnings("MustBeClosedChecker")
     private static ByteBuf mapFile(FileChannel file) throws IOException {
         Arena arena = Arena.ofShared();
         ByteBuffer mapped =

@@ -23,6 +23,9 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
     /** How long a running server waits for such a reply, unless the client is known to drop streams. */
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** In httpx, a GOAWAY also fails the calls whose replies another of its tasks has just read. */
+    private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final Http2ConnectionHandler codec;
     private final Http2Connection connection;
     /** The open streams whose whole reply the codec has taken since the start. */
@@ -33,6 +36,7 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
     private boolean started;
     private boolean exiting;
     private long startNanos;
+    private long lastCloseNanos;
 
     public Http2Retirement(Http2ConnectionHandler codec) {
         this.codec = codec;
@@ -50,8 +54,11 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
 
     /** May be repeated. The caller flushes afterwards, and periodically while {@link #isPending}. */
     public void startRetirement(boolean serverExits) {
-        startNanos = started ? startNanos : System.nanoTime();
-        started = true;
+        if (!started) {
+            started = true;
+            startNanos = System.nanoTime();
+            lastCloseNanos = startNanos;
+        }
         exiting |= serverExits;
     }
 
@@ -76,18 +83,14 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
     public void onStreamClosed(Http2Stream stream) {
         if (started) {
             repliedStreams.remove(stream);
+            lastCloseNanos = System.nanoTime();
         }
     }
 
     /** Called before each flush, so that the client reads the GOAWAY together with its reply. */
     public void writeGoAwayIfDue(ChannelHandlerContext context) {
-        // A concurrent client may have a request in transit at any moment.
-        if (!isPending() || (dropsStreams && concurrent && !exiting)) {
-            return;
-        }
         try {
-            boolean overdue = !dropsStreams && (exiting || System.nanoTime() - startNanos >= MAX_WAIT_NANOS);
-            if (overdue || writeLastReplies()) {
+            if (isPending() && isGoAwayDue()) {
                 // The maximum lets a stream in transit finish. A client that would drop it learns that it may repeat
                 // it.
                 writeGoAway(context, dropsStreams ? connection.remote().lastStreamCreated() : Integer.MAX_VALUE);
@@ -95,6 +98,20 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
         } catch (Http2Exception e) {
             codec.onError(context, true, e);
         }
+    }
+
+    private boolean isGoAwayDue() throws Http2Exception {
+        long nowNanos = System.nanoTime();
+        if (needsIdleConnection()) {
+            // A request may be in transit at any moment, so only an exit justifies the risk.
+            return exiting && connection.numActiveStreams() == 0 && nowNanos - lastCloseNanos >= MIN_IDLE_NANOS;
+        }
+        return (!dropsStreams && (exiting || nowNanos - startNanos >= MAX_WAIT_NANOS)) || writeLastReplies();
+    }
+
+    /** Whether an exiting server must refuse new requests, so that the connection becomes idle. */
+    public boolean needsIdleConnection() {
+        return isPending() && dropsStreams && concurrent;
     }
 
     /** Returns whether the next flush ends the reply of every open stream, and of at least one. */
