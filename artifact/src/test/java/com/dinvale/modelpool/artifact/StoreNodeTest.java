@@ -288,6 +288,28 @@ class StoreNodeTest {
     }
 
     @Test
+    void strayFilesAreIgnored() throws IOException {
+        fleet.client.registerCluster("first");
+        fleet.stopStore();
+        Path layout = fleet.directory.resolve("store/v1");
+        String hex = Digests.getHex(artifact.getDigest());
+        for (String name : List.of("sha256", "uploads", "clusters")) {
+            Files.createDirectories(layout.resolve(name).resolve("lost+found/entry"));
+        }
+        for (String name :
+                List.of("sha256/._" + hex, "sha256/._" + hex + ".manifest", "clusters/._first", "clusters/.DS_Store")) {
+            Files.write(layout.resolve(name), new byte[4]);
+        }
+
+        fleet.startStore();
+
+        assertThat(fleet.client.listArtifacts())
+                .extracting(StoredArtifact::digest)
+                .containsExactly(artifact.getDigest());
+        assertThat(fleet.client.findDeletionConflict("first")).isEmpty();
+    }
+
+    @Test
     void restartNeedsNoDiskSpaceForRegistrations() throws IOException {
         Path clusters = fleet.directory.resolve("store/v1/clusters");
         fleet.stopStore();

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
 /**
  * The store's files: {@code v1/sha256/HEX} and {@code HEX.manifest}. An artifact exists once both do. The manifest's
  * modification time is that of the last push or approval, and an optional {@code HEX.checksum} holds the manifest's
- * SHA-256. {@code v1/clusters} has an empty file for each cluster that uses the store. Thread-safe.
+ * SHA-256. {@code v1/clusters} has an empty file for each cluster that uses the store. Other
+ * names are ignored. Thread-safe.
  */
 final class StoreDirectory implements Closeable {
     private static final String LAYOUT = "v1";
@@ -62,7 +63,7 @@ final class StoreDirectory implements Closeable {
                 syncFile(ancestor);
             }
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads)) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads, Files::isRegularFile)) {
             for (Path file : files) {
                 Files.delete(file);
             }
@@ -98,8 +99,12 @@ final class StoreDirectory implements Closeable {
             return Map.of();
         }
         try (Stream<Path> files = Files.list(clusters)) {
-            return files.collect(Collectors.toMap(
-                    file -> file.getFileName().toString(), file -> "the store's file " + file.toAbsolutePath()));
+            return files.filter(file -> ModelSchema.NAME
+                            .matcher(file.getFileName().toString())
+                            .matches())
+                    .collect(Collectors.toMap(
+                            file -> file.getFileName().toString(),
+                            file -> "the store's file " + file.toAbsolutePath()));
         }
     }
 
@@ -147,7 +152,8 @@ final class StoreDirectory implements Closeable {
 
     List<StoredArtifact> listArtifacts() throws IOException {
         List<StoredArtifact> entries = new ArrayList<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(artifacts, "*" + MANIFEST_SUFFIX)) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(artifacts, "[0-9a-f]".repeat(64) + MANIFEST_SUFFIX)) {
             for (Path file : files) {
                 String digest = Digests.PREFIX + file.getFileName().toString().replace(MANIFEST_SUFFIX, "");
                 try {

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -43,6 +44,9 @@ record GroupStorage(Path directory, GroupOrigin origin) {
     private static final String ORIGIN_FILE = "origin";
     private static final String STARTED_FILE = "started";
     private static final String METADATA_FILE = "raft-meta";
+    /** Excludes an operator's copy, such as {@code NAME.bak}, which would sort after the original. */
+    private static final Pattern DIRECTORY_NAME = Pattern.compile("epoch-[0-9]{7}-[0-9a-f-]{36}");
+
     private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
 
     /** The state after the whole log, committed or not. {@code torn} is true if an incomplete entry follows. */
@@ -53,7 +57,7 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         for (Path path : listFiles(dataDirectory).stream()
                 .sorted(Comparator.reverseOrder())
                 .toList()) {
-            if (path.getFileName().toString().startsWith("epoch-")
+            if (DIRECTORY_NAME.matcher(path.getFileName().toString()).matches()
                     && listFiles(path).contains(path.resolve(ORIGIN_FILE))) {
                 return readOrigin(path);
             }
