@@ -41,6 +41,22 @@ class UpCommandTest {
     }
 
     @Test
+    void secondUpIsRefusedWhileTheFirstRuns() throws Exception {
+        List<String> up = createCommand("up --empty --workers 1 --gateways 1 --controllers 1");
+        Process first = new ProcessBuilder(up).start();
+        TestCluster.waitUntil("the manifest", () -> ClusterManifest.existsIn(directory));
+        CommandResult.runCommand(List.of("sh", "-c", "kill -STOP " + first.pid()))
+                .requireSuccess();
+
+        CommandResult second = CommandResult.runCommand(up);
+
+        CommandResult.runCommand(List.of("sh", "-c", "kill -CONT " + first.pid()))
+                .requireSuccess();
+        assertThat(first.waitFor()).isZero();
+        assertThat(second.toString()).contains("another 'modelpool up'");
+    }
+
+    @Test
     void restartDoesNotWaitForARemovedController() {
         runCommand("up --empty --workers 1 --gateways 1 --controllers 3");
         runCommand("members remove controller-2");

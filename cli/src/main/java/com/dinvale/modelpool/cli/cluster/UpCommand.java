@@ -3,15 +3,20 @@ package com.dinvale.modelpool.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.cli.options.Converters;
 import com.dinvale.modelpool.launcher.ClusterManifest;
 import com.dinvale.modelpool.launcher.ClusterNode;
 import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.launcher.Directories;
 import com.dinvale.modelpool.launcher.ExamplePool;
 import com.dinvale.modelpool.launcher.Installation;
 import com.dinvale.modelpool.launcher.LocalCluster;
 import com.dinvale.modelpool.launcher.Polling;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +96,19 @@ public final class UpCommand implements Runnable {
     public void run() {
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
         ClusterSpec spec = createSpec(previous == null ? DEFAULTS : previous.spec());
+        Path lockFile = Directories.createDirectory(directory).resolve("up.lock");
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            // Two runs would overwrite each other's manifest, and leave nodes that 'down' cannot find.
+            if (channel.tryLock() == null) {
+                throw new OperationFailedException("another 'modelpool up' is starting the cluster in " + directory);
+            }
+            startCluster(spec);
+        } catch (IOException e) {
+            throw new OperationFailedException("cannot lock " + lockFile + ": " + e, e);
+        }
+    }
+
+    private void startCluster(ClusterSpec spec) {
         if (!empty) {
             ExamplePool.markPending(directory);
         }
