@@ -4,13 +4,18 @@
 
 **How it showed:** After a restart with an empty disk, `artifacts verify` failed for good, although workers had every file.
 
-**Cause:** The store has one copy, and nothing used the workers'.
+**Cause:** The store has one copy, and nothing used the workers'. Workers also lacked every digest that was not active, and
+those of models that fit on none of them.
 
-**Fix:** Every 10 s `StoreMaintenance` compares the store's list with the approvals, and gives a worker that has a missing or
-truncated artifact a grant to upload it. The store checks the digest. An artifact that no worker has cached exists nowhere
-else, so the pool cannot recover it; that needs a backup of the store, or S3.
+**Fix:** `PrefetchRules` keeps one copy of every approved artifact on a worker, and replaces it when that worker leaves. Every
+10 s `StoreMaintenance` compares the store's list with the approvals, and gives a worker that has a missing or truncated artifact
+a grant to upload it. The store checks the digest.
 
-**Cost:** One listing of the store every 10 s.
+**Cost:** One listing of the store every 10 s. Those copies take cache space before the copies for surges.
 
-**Test:** `StoreSafetyTest.storeWithAnEmptyDiskGetsApprovedArtifactsFromTheWorkers`.
+**No fix is possible** for an artifact whose only copy was on the lost disk. That is one which is not approved, has not been
+prefetched yet, fits in no cache, or has `prefetch: false`. `push` works before any worker or controller exists, so it cannot wait
+for a second copy, and workers accept no unapproved bytes. Those cases need a backup of the store, or S3.
+
+**Tests:** `PrefetchTest.everyApprovedArtifactKeepsACopyOnAWorker`, `StoreSafetyTest.storeWithAnEmptyDiskGetsApprovedArtifactsFromTheWorkers`.
 `StoreNodeTest.artifactThatNoWorkerHasSurvivesALostDisk` shows the remainder, and is expected to fail.

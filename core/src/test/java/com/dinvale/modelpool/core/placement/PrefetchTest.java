@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.placement.LedgerPool.INVOICE;
 import static com.dinvale.modelpool.core.placement.LedgerPool.RECEIPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -92,6 +93,26 @@ class PrefetchTest {
 
         assertThat(pool.getCachingWorkers("model.1")).containsAll(holderIds);
         assertThat(pool.fetchingLoadCount - fetchCount).isEqualTo(1);
+    }
+
+    @Test
+    void everyApprovedArtifactKeepsACopyOnAWorker() {
+        pool.addWorkers(4, SPEC);
+        pool.addModels(
+                createModel("model", 256, 1)
+                        .addApproved(ApprovedArtifact.newBuilder()
+                                .setDigest("inactive")
+                                .setSizeBytes(1 << 20)),
+                createModel("oversized", 256, 1).setReserveReplicas(0).setMemoryBytes(1L << 40));
+        waitUntilPrefetched(pool);
+        assertThat(pool.getCachingWorkers("oversized.0")).hasSize(1);
+        assertThat(pool.getCachingWorkers("inactive")).hasSize(1);
+        String holderId = pool.getCachingWorkers("inactive").iterator().next();
+
+        pool.workersById.get(holderId).kill();
+        pool.advanceSeconds(10);
+
+        assertThat(pool.getCachingWorkers("inactive")).anyMatch(id -> !id.equals(holderId));
     }
 
     @Test

@@ -24,17 +24,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts artifacts on the disks of the workers that could need them, so that neither a surge nor the replacement of a
- * reserve has to fetch. Every model's first copy and the replacements of its reserve come first, then what the quotas
- * could need; in both, critical models and then the largest, whose fetch takes longest (journal/prefetch.md).
+ * reserve has to fetch. Every model's first copy and the replacements of its reserve come first, then one copy of
+ * every other approved artifact, from which the store can be repaired, and then what the quotas could need;
+ * in each, critical models and then the largest, whose fetch takes longest (journal/prefetch.md).
  *
  * <p>An instance is one pass over the models, which a large pool spreads over many rounds.
  */
 public final class PrefetchRules {
-    private record Goal(ModelState model, boolean forSurge) {}
+    private enum GoalKind {
+        RESERVE,
+        BACKUP,
+        SURGE
+    }
+
+    private record Goal(ModelState model, GoalKind kind) {}
 
     private record Choice(Occupancy occupancy, double cost) {}
 
@@ -60,8 +68,9 @@ public final class PrefetchRules {
     public PrefetchRules(ClusterState state) {
         this.state = state;
         artifacts = state.getArtifacts();
-        state.getModels().forEach(model -> goals.add(new Goal(model, false)));
-        state.getModels().forEach(model -> goals.add(new Goal(model, true)));
+        for (GoalKind kind : GoalKind.values()) {
+            state.getModels().forEach(model -> goals.add(new Goal(model, kind)));
+        }
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         state.getOccupancies().forEach(this::addWorker);
     }
@@ -72,7 +81,12 @@ public final class PrefetchRules {
         budget = new LoadBudget(state, LoadBudget.Rank.PREFETCH);
         visitCount = 0;
         while (visitCount < WORK.prefetchVisitsPerRound() && !goals.isEmpty()) {
-            planGoal(goals.remove());
+            Goal goal = goals.remove();
+            if (goal.kind() == GoalKind.BACKUP) {
+                goal.model().getPolicy().getApprovedList().forEach(artifact -> planBackup(goal.model(), artifact));
+            } else {
+                planGoal(goal);
+            }
         }
         return List.copyOf(actions);
     }
@@ -105,6 +119,22 @@ public final class PrefetchRules {
         }
     }
 
+    /** Keeps one copy of {@code artifact} on any worker, also one that cannot run it. */
+    private void planBackup(ModelState model, ApprovedArtifact artifact) {
+        visitCount++;
+        if (!getRetained(artifact).isEmpty()
+                || model.getPolicy().getPrefetchDisabled()
+                || state.getPolicy().findApproval(model.getName(), artifact.getDigest()) == null) {
+            return;
+        }
+        artifacts.getHolders(artifact.getDigest()).stream()
+                .filter(holder -> hasFreeSpace(holder, artifact))
+                .findFirst()
+                .ifPresentOrElse(
+                        holder -> retainCopy(holder, artifact),
+                        () -> addCopies(model, artifact, 1, WorkerState::isSchedulable));
+    }
+
     private void planGoal(Goal goal) {
         ModelState model = goal.model();
         ApprovedArtifact artifact =
@@ -115,20 +145,24 @@ public final class PrefetchRules {
         // Twice the replacements, because some of the chosen workers fail with the reserve, or are full by then.
         int count = Math.max(
                         model.getReserveReplicas(),
-                        goal.forSurge() ? ReplicaTargets.countQuotaReplicas(state, model) : 1)
+                        goal.kind() == GoalKind.SURGE ? ReplicaTargets.countQuotaReplicas(state, model) : 1)
                 + 2 * ReplicaTargets.countFailoverReplicas(model);
         int requiredCount = Math.min(count, freeBytesByWorker.size());
         Set<WorkerState> holders = artifacts.getHolders(artifact.getDigest());
         Set<WorkerState> retained = getRetained(artifact);
         visitCount += 1 + holders.size();
         for (WorkerState holder : holders) {
-            if (retained.size() < requiredCount && !retained.contains(holder) && canHost(holder, model, artifact)) {
+            if (retained.size() < requiredCount
+                    && !retained.contains(holder)
+                    && hasFreeSpace(holder, artifact)
+                    && canHost(holder, model)) {
                 retainCopy(holder, artifact);
             }
         }
         long bytesBefore = pendingBytes;
         if (retained.size() < requiredCount && !model.getPolicy().getPrefetchDisabled()) {
-            requiredCount -= addCopies(model, artifact, requiredCount - retained.size());
+            requiredCount -=
+                    addCopies(model, artifact, requiredCount - retained.size(), worker -> canHost(worker, model));
         }
         int cachedCount = (int) retained.stream().filter(holders::contains).count();
         long ownBytes = pendingBytes - bytesBefore;
@@ -153,12 +187,13 @@ public final class PrefetchRules {
                 && (occupancy.getSharedSlots() > 0 || occupancy.hasReplica(replica -> replica.getModel() == model));
     }
 
-    private boolean canHost(WorkerState worker, ModelState model, ApprovedArtifact artifact) {
-        return freeBytesByWorker.getOrDefault(worker, -1L) >= artifact.getSizeBytes() && canHost(worker, model);
+    private boolean hasFreeSpace(WorkerState worker, ApprovedArtifact artifact) {
+        return freeBytesByWorker.getOrDefault(worker, -1L) >= artifact.getSizeBytes();
     }
 
-    /** Plans up to {@code missingCount} copies, and returns how many of them no worker could ever use. */
-    private int addCopies(ModelState model, ApprovedArtifact artifact, int missingCount) {
+    /** Plans up to {@code missingCount} copies, and returns for how many of them no worker passes {@code hostFilter}. */
+    private int addCopies(
+            ModelState model, ApprovedArtifact artifact, int missingCount, Predicate<WorkerState> hostFilter) {
         if (artifact.getSizeBytes() >= minOversizedBytes) {
             return 0;
         }
@@ -174,7 +209,7 @@ public final class PrefetchRules {
         visitCount += freeBytesByWorker.size();
         for (Map.Entry<WorkerState, Long> entry : freeBytesByWorker.entrySet()) {
             WorkerState worker = entry.getKey();
-            if (!retained.contains(worker) && canHost(worker, model)) {
+            if (!retained.contains(worker) && hostFilter.test(worker)) {
                 hostCount++;
                 Occupancy occupancy = state.getOccupancy(worker);
                 if (artifact.equals(artifacts.findPrefetch(worker, nowNanos))) {
