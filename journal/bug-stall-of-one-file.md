@@ -1,9 +1,11 @@
-# A leader keeps leading if only its log or snapshot file hangs
+# A leader kept leading if only its log or snapshot file hung
 
-**Status: open.** Found by a model while fixing `bug-stalled-leader-disk.md`.
+**Found by** a model while fixing `bug-stalled-leader-disk.md`.
 
-**Symptom.** No change completes until that controller is stopped.
+**Symptom.** No change completed until that controller was stopped.
 
-**Cause.** `DiskMonitor` watches a file of its own, so it sees a stalled disk, but not one stalled file. A timeout on commits would end the term, but the member must then also stay out of elections until the write ends. That was not tried.
+**Cause.** `DiskMonitor` watched a file of its own, so it saw a stalled disk, but not one stalled file.
 
-**Test.** `DiskFailureTest.leaderWithOneStalledFileIsReplaced`, expected to fail.
+**Fix.** It also samples the first entry that waits to be flushed, and the first that waits to be applied. If either stays the same for 5 s, the disk counts as stalled, and the member sends neither heartbeats nor vote requests until it moves. A timeout on commits was rejected: it cannot tell this member's disk from the followers'.
+
+**Test.** `DiskFailureTest.leaderWithOneStalledFileIsReplaced` stalls the snapshot. No test stalls only the log.

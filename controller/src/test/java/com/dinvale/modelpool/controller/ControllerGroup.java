@@ -39,6 +39,7 @@ final class ControllerGroup implements AutoCloseable {
 
     private final Path directory;
     private final Map<String, Ports> ports = new HashMap<>();
+    private final Map<String, Address> proxyAddresses = new HashMap<>();
     private final Map<String, ControllerNode> nodes = new HashMap<>();
     private final HttpClient http =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
@@ -67,7 +68,12 @@ final class ControllerGroup implements AutoCloseable {
     }
 
     Address getRaftAddress(String id) {
-        return new Address(HOST, getPorts(id).raft());
+        return proxyAddresses.getOrDefault(id, new Address(HOST, getPorts(id).raft()));
+    }
+
+    /** Makes the controllers that start later reach {@code id} at {@code proxyAddress}. */
+    void setRaftAddress(String id, Address proxyAddress) {
+        proxyAddresses.put(id, proxyAddress);
     }
 
     Address getLinkAddress(String id) {
@@ -161,6 +167,10 @@ final class ControllerGroup implements AutoCloseable {
         String pool =
                 "{\"models\":[{\"name\":\"register\",\"approved_digests\":[],\"quota\":{\"rate\":" + value + "}}]}";
         return retryRequest(id, "PUT", "/v1/pool", pool).path("revision").asLong();
+    }
+
+    void applyPool(String id, String pool) {
+        retryRequest(id, "PUT", "/v1/pool?prune", pool);
     }
 
     long readValue(String id) {

@@ -3,7 +3,6 @@ package com.dinvale.modelpool.controller;
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -84,6 +83,22 @@ class DiskFailureTest {
     }
 
     @Test
+    void copyOfAnEpochDirectoryIsIgnored() throws IOException, InterruptedException {
+        group.createCluster(1, "only");
+        Path epochDirectory = group.findFile("only", "epoch-.*");
+        assertThat(new ProcessBuilder("cp", "-r", epochDirectory.toString(), epochDirectory + ".bak")
+                        .start()
+                        .waitFor())
+                .isZero();
+        group.writeValue("only", 2);
+        group.stopControllers("only");
+
+        group.startController("only");
+
+        assertThat(group.readValue("only")).isEqualTo(2);
+    }
+
+    @Test
     void damagedListOfMembersIsIgnored() throws IOException {
         group.createCluster(1, "only");
         group.stopControllers("only");
@@ -99,7 +114,6 @@ class DiskFailureTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-stall-of-one-file.md", message = "acknowledgement beside a stalled file")
     void leaderWithOneStalledFileIsReplaced() throws IOException, InterruptedException {
         group.createCluster(1, "a", "b", "c");
         String leaderId = group.findLeader("a");
@@ -119,6 +133,7 @@ class DiskFailureTest {
                 Files.delete(snapshot);
             }
         }
+        ControllerGroup.waitUntil("the stalled member to be ready", () -> group.isReady(leaderId));
     }
 
     /** Opening a FIFO blocks as a write to a stalled disk does. */

@@ -532,7 +532,9 @@ public final class MemberSupervisor implements AutoCloseable {
 
     /** A Ratis leader never lowers its record of what a follower holds, and may then never fill a shorter log. */
     private void checkCatchUp(RaftMember running) {
-        if (running.getAppliedIndex() >= barrierIndex || running.getAppliedIndex() != catchUpIndex) {
+        if (running.getAppliedIndex() >= barrierIndex
+                || running.getAppliedIndex() != catchUpIndex
+                || !running.isReceivingHeartbeats()) {
             catchUpIndex = running.getAppliedIndex();
             catchUpStartNanos = System.nanoTime();
         } else if (System.nanoTime() - catchUpStartNanos > RAFT.catchUpTimeout().toNanos()

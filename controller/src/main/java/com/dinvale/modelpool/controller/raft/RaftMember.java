@@ -14,11 +14,13 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -37,6 +39,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -56,6 +59,7 @@ public final class RaftMember implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
     private final DiskMonitor monitor;
+    private volatile long lastAppendNanos = System.nanoTime();
     /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
     private volatile long abandonedTerm;
 
@@ -90,6 +94,23 @@ public final class RaftMember implements AutoCloseable {
             server.close();
             throw e;
         }
+        RaftLog log = division.getRaftLog();
+        // The thread that applies entries also writes the snapshots.
+        monitor.setBacklogs(List.of(
+                () -> findWaitingIndex(log.getFlushIndex(), () -> log.getNextIndex() - 1),
+                () -> findWaitingIndex(getAppliedIndex(), log::getLastCommittedIndex)));
+    }
+
+    /** A server that has failed makes no progress either, but can be restarted. */
+    private OptionalLong findWaitingIndex(long completedIndex, LongSupplier lastIndex) {
+        try {
+            return getFailure().isEmpty() && completedIndex < lastIndex.getAsLong()
+                    ? OptionalLong.of(completedIndex + 1)
+                    : OptionalLong.empty();
+        } catch (IllegalStateException e) {
+            // The log has just been closed.
+            return OptionalLong.empty();
+        }
     }
 
     private static RaftProperties createProperties(GroupStorage storage) throws IOException {
@@ -110,6 +131,9 @@ public final class RaftMember implements AutoCloseable {
         RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(3650)));
 
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        // Each reply shows that a slow link still works.
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("128KB"));
+        RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 16);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 1024));
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_SIZE);
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_SIZE);
@@ -206,7 +230,15 @@ public final class RaftMember implements AutoCloseable {
                 .setRevision(getState().policy().getRevision());
     }
 
+    /** Returns false while the leader sends a snapshot or a large entry, because it sends one request at a time. */
+    boolean isReceivingHeartbeats() {
+        return System.nanoTime() - lastAppendNanos < RAFT.electionTimeout().toNanos();
+    }
+
     ByteString serveRaftRequest(PeerRequest request) {
+        if (request.getKind() == PeerRequest.Kind.APPEND_ENTRIES) {
+            lastAppendNanos = System.nanoTime();
+        }
         return LinkRpc.serveRequest(server, request);
     }
 
@@ -303,5 +335,6 @@ public final class RaftMember implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+        monitor.setBacklogs(List.of());
     }
 }
