@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller;
 
 import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.RAFT;
 
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.PolicyLineage;
@@ -68,6 +69,22 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         services.addAll(otherServices);
         services.forEach(service -> service.registerRoutes(routes));
         sessions.notifyServices(service -> service.onPolicy(state.policy()));
+        sessions.getRollbackDetector().awaitVerification().thenRun(() -> member.markVerified(raftTerm));
+        confirmHistory();
+    }
+
+    /** Asks the members until they, or the gateways, have verified the history. */
+    private void confirmHistory() {
+        RollbackDetector detector = sessions.getRollbackDetector();
+        if (!closed && !detector.awaitVerification().isDone()) {
+            trackOperation(member.confirmHistory(raftTerm)).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    detector.markVerified();
+                } else {
+                    loop.schedule(RAFT.runningPeriod().toNanos(), this::confirmHistory);
+                }
+            });
+        }
     }
 
     SessionRegistry getSessions() {
@@ -204,11 +221,14 @@ final class LeaderTerm implements LeaderContext, StateWriter {
         CompletableFuture<Void> acknowledged = trackOperation(fenced);
         Scheduler.Timer timer = loop.schedule(
                 ADMIN.fenceTimeout().toNanos(),
-                () -> acknowledged.completeExceptionally(
-                        new AdminException(
-                                503,
-                                "revision " + revision
-                                        + " is committed, but too few gateways have confirmed it; repeat the request, and see 'modelpool gateways'")));
+                () -> acknowledged.completeExceptionally(new AdminException(
+                        503,
+                        "revision " + revision
+                                + " is committed, but too few gateways have confirmed it; repeat the request, and see 'modelpool gateways'"
+                                + sessions.getRollbackDetector()
+                                        .findWaitCause()
+                                        .map(cause -> "; " + cause)
+                                        .orElse(""))));
         acknowledged.whenComplete((_, _) -> {
             timer.cancel();
             fenced.cancel(false);

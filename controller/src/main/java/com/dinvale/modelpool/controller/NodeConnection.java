@@ -194,6 +194,10 @@ final class NodeConnection implements NodeSession, LinkListener<NodeMessage, Con
         return controllerAddresses.get();
     }
 
+    boolean isOpen() {
+        return link != null;
+    }
+
     NodeRole getRole() {
         return hello.hasGateway() ? NodeRole.GATEWAY : NodeRole.WORKER;
     }

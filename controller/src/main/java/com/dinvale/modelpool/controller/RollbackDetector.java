@@ -13,6 +13,7 @@ import com.dinvale.modelpool.core.lease.GatewayMembers;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A registered gateway proves a rollback. Any other node may come from a copy of the cluster, so it stops the leader
  * only while it keeps dialing, and no majority of the gateways has confirmed the history.
+ *
+ * <p>No gateway gets a session until the history is verified, because those with a lost change may be absent. A majority of
+ * the controllers that has kept running verifies it. So does a majority of the gateways that have kept their state, which
+ * includes one of the half that confirmed any change. Once every gateway has answered or is declared stopped, no further
+ * evidence can arrive.
  */
 final class RollbackDetector {
 
@@ -33,8 +39,13 @@ final class RollbackDetector {
     private final LeaderContext context;
     private final Runnable rollbackHandler;
     private final Set<String> confirmedIds = new HashSet<>();
+    /** Those of {@link #confirmedIds} that cannot have forgotten a change. */
+    private final Set<String> statefulIds = new HashSet<>();
+
     private final Set<String> reportedIds = new HashSet<>();
     private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
+    private final CompletableFuture<Void> verification = new CompletableFuture<>();
+    private boolean verificationOverdue;
     private String cause = "";
     private String suspectedCause = "";
     private Scheduler.Timer suspicionTimer = () -> {};
@@ -46,7 +57,54 @@ final class RollbackDetector {
         long timeoutNanos = policy.getGatewaysCount() + policy.getPreviousGatewaysCount() == 0
                 ? 0
                 : SESSIONS.gatewayConnectTimeout().toNanos();
-        context.getScheduler().schedule(timeoutNanos, () -> firstCheck.complete(null));
+        context.getScheduler().schedule(timeoutNanos, () -> {
+            firstCheck.complete(null);
+            checkGateways();
+        });
+        context.getScheduler().schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> {
+            verificationOverdue = true;
+            findWaitCause().ifPresent(waitCause -> LOG.warn("{}", waitCause));
+        });
+    }
+
+    /** Completes once the leader may give gateways its policy and leases. */
+    CompletableFuture<Void> awaitVerification() {
+        return verification;
+    }
+
+    void markVerified() {
+        verification.complete(null);
+    }
+
+    /** Verifies the history, if the gateways' answers so far suffice. */
+    void checkGateways() {
+        if (!verification.isDone()
+                && getCause().isEmpty()
+                && (isConfirmedByMajority()
+                        || (firstCheck.isDone() && listAbsentIds().isEmpty()))) {
+            markVerified();
+        }
+    }
+
+    /** Returns why no gateway gets a session, once that has lasted longer than an ordinary start. */
+    Optional<String> findWaitCause() {
+        return verification.isDone() || !verificationOverdue || listAbsentIds().isEmpty()
+                ? Optional.empty()
+                : Optional.of("the controllers have restarted, and give no gateway a lease until " + listAbsentIds()
+                        + " confirm that no change was lost; start those gateways, or if they are gone for good,"
+                        + " run: modelpool gateways remove " + String.join(" ", listAbsentIds())
+                        + " --force, and again if they stay listed");
+    }
+
+    private List<String> listAbsentIds() {
+        return listVoters().stream()
+                .filter(voter -> !voter.getDeclaredStopped() && !confirmedIds.contains(voter.getId()))
+                .map(GatewayMember::getId)
+                .toList();
+    }
+
+    private List<GatewayMember> listVoters() {
+        return GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
     }
 
     /** Completes once a majority of the gateways has shown its revision, or has had time to. Writes wait for that. */
@@ -62,13 +120,9 @@ final class RollbackDetector {
     }
 
     private boolean isConfirmedByMajority() {
-        List<GatewayMember> voters =
-                GatewayMembers.listVoters(context.getPolicy().getPolicy().getGatewaysList());
-        return 2
-                        * voters.stream()
-                                .filter(voter -> confirmedIds.contains(voter.getId()))
-                                .count()
-                > voters.size();
+        List<GatewayMember> voters = listVoters();
+        Set<String> ids = verification.isDone() ? confirmedIds : statefulIds;
+        return 2 * voters.stream().filter(voter -> ids.contains(voter.getId())).count() > voters.size();
     }
 
     /** {@code version} is the newest policy that the node knows of this cluster. */
@@ -77,8 +131,8 @@ final class RollbackDetector {
             return;
         }
         if (PolicyLineage.includesVersion(context.getPolicy().getPolicy(), version)) {
-            if (hello.hasGateway() && confirmedIds.add(hello.getNodeId()) && isConfirmedByMajority()) {
-                firstCheck.complete(null);
+            if (hello.hasGateway()) {
+                recordConfirmation(hello, version);
             }
             return;
         }
@@ -88,6 +142,17 @@ final class RollbackDetector {
                 recordRollback(hello, version, policy.getPolicy());
             }
         });
+    }
+
+    private void recordConfirmation(NodeHello hello, PolicyVersion version) {
+        confirmedIds.add(hello.getNodeId());
+        if (version.getRevision() != 0 && (hello.getCaughtUp() || hello.getResumed())) {
+            statefulIds.add(hello.getNodeId());
+        }
+        if (isConfirmedByMajority()) {
+            firstCheck.complete(null);
+        }
+        checkGateways();
     }
 
     private void recordRollback(NodeHello hello, PolicyVersion version, Policy policy) {

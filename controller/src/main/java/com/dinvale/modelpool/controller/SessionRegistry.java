@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,9 @@ final class SessionRegistry {
 
     private final Map<String, NodeConnection> sessions = new LinkedHashMap<>();
     private final SequencedSet<NodeConnection> outdatedWorkers = new LinkedHashSet<>();
+    /** Gateways whose hello waits for the verification of the history. */
+    private final Set<NodeConnection> waitingGateways = new LinkedHashSet<>();
+
     private final LeaderContext context;
     private final List<LeaderService> services;
     private final PolicyPublisher publisher;
@@ -46,6 +50,11 @@ final class SessionRegistry {
                 context.getScheduler()::getNanos, SESSIONS.tickPeriod().toNanos());
         rollbackDetector = new RollbackDetector(
                 context, () -> List.copyOf(sessions.values()).forEach(NodeConnection::close));
+        rollbackDetector.awaitVerification().thenRun(() -> {
+            List<NodeConnection> connections = List.copyOf(waitingGateways);
+            waitingGateways.clear();
+            connections.stream().filter(NodeConnection::isOpen).forEach(this::admitNode);
+        });
     }
 
     RollbackDetector getRollbackDetector() {
@@ -61,6 +70,11 @@ final class SessionRegistry {
         String refusal = getRefusal(connection);
         if (!refusal.isEmpty()) {
             connection.redirectNode("", refusal);
+            return;
+        }
+        if (connection.getRole() == NodeRole.GATEWAY
+                && !rollbackDetector.awaitVerification().isDone()) {
+            deferGateway(connection);
             return;
         }
         NodeConnection previous = sessions.get(connection.getHello().getNodeId());
@@ -79,6 +93,16 @@ final class SessionRegistry {
                 .build());
         connection.sendPolicy(publisher);
         notifyServices(service -> service.onSessionOpened(connection));
+    }
+
+    /** Unless the history is verified meanwhile, refuses the gateway before it takes this leader for silent. */
+    private void deferGateway(NodeConnection connection) {
+        waitingGateways.add(connection);
+        context.getScheduler().schedule(SESSIONS.heartbeatInterval().toNanos(), () -> {
+            if (waitingGateways.remove(connection)) {
+                connection.redirectNode("", rollbackDetector.findWaitCause().orElse(""));
+            }
+        });
     }
 
     /** Returns why the node cannot have a session; empty if it can. */
@@ -171,6 +195,7 @@ final class SessionRegistry {
     }
 
     void onTick() {
+        rollbackDetector.checkGateways();
         long unpausedNanos = getUnpausedNanos();
         for (NodeConnection session : sessions.values()) {
             if (!outdatedWorkers.contains(session)) {
@@ -192,6 +217,8 @@ final class SessionRegistry {
     void redirectAll(String leaderAddress) {
         sessions.values().forEach(session -> session.redirectNode(leaderAddress, ""));
         sessions.clear();
+        waitingGateways.forEach(connection -> connection.redirectNode(leaderAddress, ""));
+        waitingGateways.clear();
         outdatedWorkers.clear();
         publisher.releaseFrames();
     }

@@ -76,6 +76,11 @@ final class ControllerGroup implements AutoCloseable {
         proxyAddresses.put(id, proxyAddress);
     }
 
+    /** Gives the stopped controller {@code id} new ports. */
+    void moveController(String id) {
+        ports.remove(id);
+    }
+
     Address getLinkAddress(String id) {
         return new Address(HOST, getPorts(id).link());
     }

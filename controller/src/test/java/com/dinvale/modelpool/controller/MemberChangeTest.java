@@ -69,6 +69,26 @@ class MemberChangeTest {
     }
 
     @Test
+    void movedControllerDoesNotBlockTheRollingRestart() {
+        group.createCluster(1, "a", "b", "c");
+        String leaderId = group.findLeader("a");
+        List<String> followerIds =
+                Stream.of("a", "b", "c").filter(id -> !id.equals(leaderId)).toList();
+        group.stopControllers(followerIds.getFirst());
+        group.moveController(followerIds.getFirst());
+        group.startController(followerIds.getFirst(), "a", "b", "c");
+        group.waitForCause(followerIds.getFirst(), "if it has moved");
+
+        for (String id : List.of(followerIds.getLast(), leaderId)) {
+            group.stopControllers(id);
+            group.startController(id, "a", "b", "c");
+            ControllerGroup.waitUntil(id + " to be ready", () -> group.isReady(id));
+        }
+
+        assertThat(group.readValue(followerIds.getFirst())).isEqualTo(1);
+    }
+
+    @Test
     void higherEpochOfAnEarlierRestoreDoesNotReplaceALaterOne() {
         group.createCluster(1, "a", "b", "c");
         group.stopControllers("b", "c");

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.VirtualScheduler;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RollbackDetectorTest {
@@ -36,12 +37,64 @@ class RollbackDetectorTest {
     }
 
     private static void sendHello(RollbackDetector detector, String gatewayId, long revision) {
+        sendHello(detector, gatewayId, revision, true);
+    }
+
+    private static Policy.Builder createPolicy(String... gatewayIds) {
+        Policy.Builder policy = Policy.newBuilder();
+        Stream.of(gatewayIds).forEach(id -> policy.addGatewaysBuilder().setId(id));
+        return policy;
+    }
+
+    private static void sendHello(RollbackDetector detector, String gatewayId, long revision, boolean resumed) {
         detector.recordHello(
                 NodeHello.newBuilder()
                         .setNodeId(gatewayId)
+                        .setResumed(resumed)
                         .setGateway(GatewaySpec.getDefaultInstance())
                         .build(),
                 PolicyVersion.newBuilder().setRevision(revision).build());
+    }
+
+    @Test
+    void onlyAMajorityThatKeptItsStateVerifiesTheHistory() {
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c", "d", "e"));
+        sendHello(detector, "a", 5);
+        sendHello(detector, "b", 4);
+        sendHello(detector, "c", 5, false);
+        clock.advanceBy(60 * SECOND);
+        assertThat(detector.awaitVerification()).isNotDone();
+        assertThat(detector.findWaitCause().orElseThrow()).contains("[d, e]", "gateways remove");
+
+        sendHello(detector, "d", 5);
+
+        assertThat(detector.awaitVerification()).isDone();
+    }
+
+    @Test
+    void gatewaysWithEmptyDisksVerifyTheHistoryOnceNoneIsAbsent() {
+        Policy.Builder policy = createPolicy("a", "b", "stopped");
+        policy.getGatewaysBuilder(2).setDeclaredStopped(true);
+        RollbackDetector detector = createDetector(policy);
+        sendHello(detector, "a", 0, false);
+        clock.advanceBy(3 * SECOND);
+        assertThat(detector.awaitVerification()).isNotDone();
+
+        sendHello(detector, "b", 0, false);
+
+        assertThat(detector.awaitVerification()).isDone();
+    }
+
+    @Test
+    void gatewayWithAnEmptyDiskOverrulesNoOtherNode() {
+        RollbackDetector detector = createDetector(createPolicy("a"));
+        sendHello(detector, "a", 0, false);
+        sendHello(detector, "unregistered", 6);
+
+        clock.advanceBy(3 * SECOND);
+
+        assertThat(detector.awaitVerification()).isNotDone();
+        assertThat(detector.getCause()).contains("unregistered has revision 6");
     }
 
     @Test

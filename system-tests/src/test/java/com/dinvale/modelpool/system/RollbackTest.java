@@ -3,7 +3,6 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.launcher.ClusterSpec;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +49,6 @@ class RollbackTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-rollback-after-gateway-restart.md", message = "revision of the ready gateway")
     void gatewayThatMissedTheLostChangeDoesNotServeTheOldPolicy(@TempDir Path directory) throws IOException {
         try (ControllerFixture fixture =
                 new ControllerFixture(directory.resolve("cluster"), ClusterSpec.createSmall(1, 2, 1))) {
@@ -62,12 +60,64 @@ class RollbackTest {
             LongStream.range(10, 20).forEach(fixture::writeValue);
             long lostRevision = loseChange(fixture, directory.resolve("old"));
 
-            cluster.restartNode("gateway-1", false);
+            cluster.getProcesses().startNode("gateway-1", false);
+            waitForRefusal(cluster, "gateway-1");
+            assertThat(cluster.getAdminClient()
+                            .sendRequest("POST", "/v1/snapshot/force", null)
+                            .body())
+                    .contains("--accept-lost-revocations");
+
+            cluster.getProcesses().startNode("gateway-0", false);
+            TestCluster.waitUntil(
+                    "the rollback to be noticed",
+                    () -> cluster.getAdminClient()
+                            .sendRequest("GET", "/v1/pool", null)
+                            .body()
+                            .contains("have lost changes"));
+            cluster.runCommand("snapshot", "restore", "--force", "--accept-lost-revocations")
+                    .requireSuccess();
+            cluster.getCluster().waitUntilReady("gateway-1");
 
             assertThat(cluster.readMetric("gateway-1", "modelpool_gateway_policy_revision"))
                     .as("revision of the ready gateway")
                     .isGreaterThanOrEqualTo((double) lostRevision);
         }
+    }
+
+    @Test
+    void onlyARestartOfAMajorityOfTheControllersWaitsForAbsentGateways(@TempDir Path directory) {
+        try (ControllerFixture fixture = new ControllerFixture(directory, ClusterSpec.createSmall(1, 3, 3))) {
+            TestCluster cluster = fixture.cluster;
+            fixture.writeValue(1);
+            fixture.killNodes(List.of("gateway-1", "gateway-2"));
+            String leaderId = fixture.findLeader();
+            fixture.killNodes(List.of(leaderId, "gateway-0"));
+            cluster.restartNode("gateway-0", false);
+
+            fixture.killNodes(fixture.getIds());
+            fixture.killNodes(List.of("gateway-0"));
+            fixture.startNodes(fixture.getIds());
+            cluster.getProcesses().startNode("gateway-0", false);
+            waitForRefusal(cluster, "gateway-0");
+
+            cluster.runCommand("gateways", "remove", "gateway-1", "gateway-2", "--force")
+                    .requireSuccess();
+            cluster.getCluster().waitUntilReady("gateway-0");
+            // A fence relies only on a declaration that follows the lease of gateway-0.
+            cluster.runCommand("gateways", "remove", "gateway-1", "gateway-2", "--force")
+                    .requireSuccess();
+            fixture.writeValue(2);
+        }
+    }
+
+    private static void waitForRefusal(TestCluster cluster, String gatewayId) {
+        TestCluster.waitUntil(
+                "the leader to refuse " + gatewayId,
+                () -> cluster.getProcesses().readLogTail(gatewayId).contains("confirm that no change was lost"));
+        assertThat(cluster.readMetric(gatewayId, "modelpool_gateway_lease_valid"))
+                .isZero();
+        assertThat(cluster.readMetric(gatewayId, "modelpool_gateway_policy_revision"))
+                .isZero();
     }
 
     /** Writes the value 2, rolls the controller back, and returns the lost revision. */

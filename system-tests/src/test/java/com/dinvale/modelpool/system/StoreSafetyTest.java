@@ -49,6 +49,26 @@ class StoreSafetyTest {
     }
 
     @Test
+    void storeWithAnEmptyDiskGetsAnArtifactThatNeverLoaded() {
+        String active = cluster.pushModel("a", 1, 0);
+        String inactive = cluster.pushModel("b", 1, 0);
+        cluster.applyPool(
+                "models: [{name: triage, approved_digests: ['%s', '%s'], active_digest: '%1$s', quota: {rate: 1}}]"
+                        .formatted(active, inactive));
+        Path cachedFile = Path.of(
+                cluster.getProcesses().getNode("worker-0").dataDir(), "artifacts", "v1", Digests.getHex(inactive));
+        TestCluster.waitUntil("the second copy", () -> Files.exists(cachedFile));
+        cluster.getProcesses().killNode("store-0");
+        cluster.getProcesses().waitForExit("store-0");
+
+        cluster.restartNode("store-0", true);
+
+        TestCluster.waitUntil("the artifact to return", () -> Files.exists(getStoredFile(inactive, "")));
+        assertThat(cluster.runCommand("artifacts", "verify", inactive).requireSuccess())
+                .contains(inactive + "  OK");
+    }
+
+    @Test
     void approvalForAnotherModelRestartsTheIdleTime() throws IOException {
         String digest = approveArtifact();
         ageArtifact(digest);

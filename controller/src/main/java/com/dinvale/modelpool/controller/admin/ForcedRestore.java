@@ -3,15 +3,19 @@ package com.dinvale.modelpool.controller.admin;
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -66,7 +70,8 @@ record ForcedRestore(
             warnings.add("the record of revocations after revision "
                     + stored.policy().getRevision() + " is lost; those digests stay revoked, and need --reapprove");
         }
-        ReplicatedState newest = backup == null ? recovered : BackupMerge.mergeBackup(recovered, backup);
+        ReplicatedState current = committed ? recovered : dropOutdatedRollouts(stored, recovered);
+        ReplicatedState newest = backup == null ? current : BackupMerge.mergeBackup(current, backup);
         warnings.addAll(describeLostTokens(stored, newest));
         ReplicatedState selected = backup == null || keepModels
                 ? newest
@@ -78,6 +83,24 @@ record ForcedRestore(
                 && policy.equals(stored.policy().getPolicy())
                 && !gateways.policies().contains(policy);
         return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
+    }
+
+    /**
+     * A rollout progresses without a revision, so one that had not ended in {@code stored} may have ended since. The leader
+     * derives a missing record from the replicas.
+     */
+    private static ReplicatedState dropOutdatedRollouts(ReplicatedState stored, ReplicatedState recovered) {
+        ControllerState.Builder next = recovered.message().toBuilder().clearRollouts();
+        for (ModelPolicy model : recovered.policy().getPolicy().getModelsList()) {
+            RolloutRecord record = stored.rollouts().findRecord(model.getName());
+            if (record != null
+                    && RolloutRecords.matchesPolicy(record, model)
+                    && (record.getActive().getStage() == Stage.COMPLETE
+                            || record.getActive().getStage() == Stage.HALTED)) {
+                next.addRollouts(record);
+            }
+        }
+        return ReplicatedState.parseState(next.build());
     }
 
     /** A backup of a cluster that neither a log nor a gateway holds may replace only an unused cluster. */

@@ -89,7 +89,7 @@ public final class EpochOperations {
          * Is called once before, and once after the members are stopped.
          *
          * @param surviving the state after the newest log among the controllers that answer; null if they have none
-         * @param majorityRunning whether a majority of its group was running
+         * @param majorityRunning whether a majority of its group was running, with a verified history
          */
         ReplicatedState selectState(@Nullable ReplicatedState surviving, boolean majorityRunning);
     }
@@ -115,7 +115,7 @@ public final class EpochOperations {
                     statuses -> statuses.keySet().containsAll(expectedIds) && supervisor.isReachedByMembers(statuses));
             checkRestoreTarget(before);
             MemberStatus newest = findNewestLog(before);
-            boolean majorityRunning = newest != null && RecoveryRule.isMajorityRunning(newest.getGroup(), before);
+            boolean majorityRunning = newest != null && RecoveryRule.isMajorityVerified(newest.getGroup(), before);
             Function<Map<String, MemberStatus>, GroupOrigin> originFactory = statuses -> {
                 ReplicatedState surviving = readState(findNewestLog(statuses));
                 return createForcedOrigin(
@@ -332,7 +332,7 @@ public final class EpochOperations {
 
     private GroupOrigin beginEpoch(GroupOrigin origin) {
         try {
-            supervisor.beginEpoch(origin);
+            supervisor.beginEpoch(origin, true);
         } catch (IOException e) {
             throw new OperationFailedException(
                     "cannot store epoch " + origin.getGroup().getEpoch() + ": " + e, e);

@@ -63,10 +63,15 @@ final class MemberStorage {
 
     /** Returns why the disk is unusable, for the other members to act on; empty if it is usable. */
     String reportFailure() {
+        return reportFailure("");
+    }
+
+    /** As {@link #reportFailure()}; a non-empty {@code otherCause} has the member passed over even with a usable disk. */
+    String reportFailure(String otherCause) {
         String cause = monitor.isStalled()
                 ? "a write to " + dataDirectory + " has not completed in "
                         + RAFT.diskStallTimeout().toSeconds() + " s"
-                : failure;
+                : failure.isEmpty() ? otherCause : failure;
         if (!cause.isEmpty()) {
             failureReportNanos = System.nanoTime();
         }

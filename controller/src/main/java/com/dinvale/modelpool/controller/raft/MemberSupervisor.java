@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -72,9 +73,15 @@ public final class MemberSupervisor implements AutoCloseable {
     private volatile long barrierIndex = -1;
     private volatile boolean closed;
     private volatile boolean epochStarting;
+    /** The origin of the starting epoch has every acknowledged change. */
+    private volatile boolean originVerified;
     /** The group of a caller that counts this controller as a member of a later epoch. */
     private volatile RaftGroupSpec announcedGroup = RaftGroupSpec.getDefaultInstance();
 
+    /** Why this controller has not been allowed to use its id for {@code RAFT.callTimeout()}; empty otherwise. */
+    private volatile String unreachedCause = "";
+
+    private OptionalLong unreachedStartNanos = OptionalLong.empty();
     private long suspensionEndNanos = startNanos;
     private long catchUpStartNanos;
     private long catchUpIndex;
@@ -137,8 +144,9 @@ public final class MemberSupervisor implements AutoCloseable {
         }
         return status.mergeFrom(identity)
                 .setEpochStarting(epochStarting)
+                .setHistoryVerified(status.getHistoryVerified() || (epochStarting && originVerified))
                 .setRestoring(restoreActive)
-                .setStorageFailure(storage.reportFailure())
+                .setStorageFailure(storage.reportFailure(unreachedCause))
                 .putAllPeerIncarnations(directory.getIncarnations())
                 .setNotReadyCause(getNotReadyCause())
                 .build();
@@ -310,10 +318,12 @@ public final class MemberSupervisor implements AutoCloseable {
             // Gives the reply to the change of members time to leave.
             LockSupport.parkNanos(RAFT.runningPeriod().toNanos());
             ControllerState sealed = running.getState().message();
-            beginEpoch(GroupOrigin.newBuilder()
-                    .setGroup(sealed.getSuccessor())
-                    .setState(sealed.toBuilder().clearSuccessor())
-                    .build());
+            beginEpoch(
+                    GroupOrigin.newBuilder()
+                            .setGroup(sealed.getSuccessor())
+                            .setState(sealed.toBuilder().clearSuccessor())
+                            .build(),
+                    running.createStatus().getTermVerified());
         } else if (!running.getFailure().isEmpty()) {
             storage.recordFailure(running.getFailure());
             stopMember();
@@ -355,12 +365,32 @@ public final class MemberSupervisor implements AutoCloseable {
                 member.startElection(
                         Objects.requireNonNull(statuses.get(identity.getId())).getLeaderId());
             }
+            MemberStatus leader = findLeader(origin.getGroup(), statuses);
+            if (leader != null && leader.getTermVerified() && leader.getId().equals(member.getLeaderId())) {
+                member.markVerified(leader.getCurrentTerm());
+            }
             checkCatchUp(member);
         } else if (pollNanos - suspensionEndNanos >= 0 || !origin.getGroup().equals(getStoredGroup())) {
             statuses.put(identity.getId(), getStatus());
-            checkIdIsUnique(statuses);
+            checkReachability(statuses, pollNanos);
             applyRecoveryRule(origin, statuses, pollNanos);
         }
+    }
+
+    /** Once {@link #checkIdIsUnique} keeps failing, the members that do reach this one must not wait for it to start. */
+    private void checkReachability(Map<String, MemberStatus> statuses, long pollNanos) {
+        try {
+            checkIdIsUnique(statuses);
+        } catch (OperationFailedException e) {
+            long firstNanos = unreachedStartNanos.orElse(pollNanos);
+            unreachedStartNanos = OptionalLong.of(firstNanos);
+            if (pollNanos - firstNanos > RAFT.callTimeout().toNanos()) {
+                unreachedCause = String.valueOf(e.getMessage());
+            }
+            throw e;
+        }
+        unreachedStartNanos = OptionalLong.empty();
+        unreachedCause = "";
     }
 
     private void applyRecoveryRule(GroupOrigin origin, Map<String, MemberStatus> statuses, long pollNanos)
@@ -376,6 +406,10 @@ public final class MemberSupervisor implements AutoCloseable {
             startMember(
                     origin,
                     -1,
+                    statuses.values().stream()
+                            .anyMatch(status -> RecoveryRule.holdsGroup(status, origin.getGroup())
+                                    && status.getEpochStarting()
+                                    && status.getHistoryVerified()),
                     () -> System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos());
         } else if (!isMemberOf(origin.getGroup())) {
             offerOrigin(origin, statuses);
@@ -445,7 +479,7 @@ public final class MemberSupervisor implements AutoCloseable {
             }
         } else if (!current && (member != null || newest.getEpochStarting())) {
             // The epoch can then start even if its creator restarts.
-            beginEpoch(origin);
+            beginEpoch(origin, newest.getHistoryVerified());
         } else if (!current) {
             adoptOrigin(origin, false);
         }
@@ -453,8 +487,9 @@ public final class MemberSupervisor implements AutoCloseable {
     }
 
     /** Joins a group that has only just been created, so that no later epoch exists. */
-    void beginEpoch(GroupOrigin origin) throws IOException {
+    void beginEpoch(GroupOrigin origin, boolean verified) throws IOException {
         adoptOrigin(origin, false);
+        originVerified = verified;
         epochStarting = true;
     }
 
@@ -487,12 +522,14 @@ public final class MemberSupervisor implements AutoCloseable {
                                     Int64Value.parser(),
                                     sendCall(leader.getId(), PeerRequest.Kind.COMMIT_BARRIER, group))
                             .getValue(),
+                    leader.getTermVerified(),
                     () -> true);
         }
     }
 
     /** Starts the Raft server, if {@code decisionValid} still holds once the others count this member as running. */
-    private void startMember(GroupOrigin origin, long barrier, BooleanSupplier decisionValid) throws IOException {
+    private void startMember(GroupOrigin origin, long barrier, boolean historyVerified, BooleanSupplier decisionValid)
+            throws IOException {
         if (!decisionValid.getAsBoolean()) {
             return;
         }
@@ -514,7 +551,7 @@ public final class MemberSupervisor implements AutoCloseable {
             }
             barrierIndex = barrier;
             catchUpStartNanos = System.nanoTime();
-            member = new RaftMember(identity.getId(), requireStorage(), network, monitor);
+            member = new RaftMember(identity.getId(), requireStorage(), network, monitor, historyVerified);
             failedStartCount = 0;
         } catch (IOException | RuntimeException e) {
             LOG.error("cannot start the Raft server", e);

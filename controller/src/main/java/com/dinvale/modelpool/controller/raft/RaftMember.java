@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -63,7 +64,12 @@ public final class RaftMember implements AutoCloseable {
     /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
     private volatile long abandonedTerm;
 
-    RaftMember(String id, GroupStorage storage, PeerNetwork network, DiskMonitor monitor) throws IOException {
+    private volatile boolean historyVerified;
+    private volatile long verifiedTerm = -1;
+
+    RaftMember(String id, GroupStorage storage, PeerNetwork network, DiskMonitor monitor, boolean historyVerified)
+            throws IOException {
+        this.historyVerified = historyVerified;
         storage.prepareRaftDirectory();
         this.monitor = monitor;
         this.id = id;
@@ -219,12 +225,15 @@ public final class RaftMember implements AutoCloseable {
     MemberStatus.Builder createStatus() {
         String leaderId = getLeaderId();
         TermIndex applied = stateMachine.getLastAppliedTermIndex();
+        long term = division.getInfo().getCurrentTerm();
         return MemberStatus.newBuilder()
                 .setPhase(MemberStatus.Phase.RUNNING)
                 .setGroup(group)
                 .setLastTerm(applied.getTerm())
                 .setLastIndex(Math.max(0, applied.getIndex()))
-                .setCurrentTerm(division.getInfo().getCurrentTerm())
+                .setCurrentTerm(term)
+                .setHistoryVerified(historyVerified)
+                .setTermVerified(verifiedTerm == term)
                 .setLeaderId(leaderId)
                 .setLeaderLinkClosed(!leaderId.isEmpty() && !leaderId.equals(id) && !network.isConnected(leaderId))
                 .setRevision(getState().policy().getRevision());
@@ -273,10 +282,25 @@ public final class RaftMember implements AutoCloseable {
      * leader would answer with stale data.
      */
     public CompletableFuture<Void> confirmLeadership(long term) {
+        return confirmMajority(term, _ -> true);
+    }
+
+    /** Completes if a majority has kept running since its history was verified, so that it cannot have old disks. */
+    public CompletableFuture<Void> confirmHistory(long term) {
+        return confirmMajority(term, MemberStatus::getHistoryVerified);
+    }
+
+    /** Records that the leader of {@code term} has every acknowledged change. */
+    public synchronized void markVerified(long term) {
+        verifiedTerm = Math.max(verifiedTerm, term);
+        historyVerified = true;
+    }
+
+    private CompletableFuture<Void> confirmMajority(long term, Predicate<MemberStatus> condition) {
         CompletableFuture<Void> confirmed = new CompletableFuture<>();
         AtomicInteger missingCount = new AtomicInteger(RecoveryRule.getMajority(group));
         CompletableFuture<?>[] answers = group.getMembersList().stream()
-                .map(member -> confirmTerm(member, term).thenAccept(current -> {
+                .map(member -> confirmTerm(member, term, condition).thenAccept(current -> {
                     if (current && missingCount.decrementAndGet() == 0) {
                         confirmed.complete(null);
                     }
@@ -288,9 +312,11 @@ public final class RaftMember implements AutoCloseable {
         return confirmed;
     }
 
-    private CompletableFuture<Boolean> confirmTerm(ControllerMember member, long term) {
+    private CompletableFuture<Boolean> confirmTerm(
+            ControllerMember member, long term, Predicate<MemberStatus> condition) {
         if (member.getId().equals(id)) {
-            return CompletableFuture.completedFuture(getLeadingTerm() == term);
+            return CompletableFuture.completedFuture(
+                    getLeadingTerm() == term && condition.test(createStatus().build()));
         }
         return network.sendCall(
                         member.getId(),
@@ -299,7 +325,8 @@ public final class RaftMember implements AutoCloseable {
                 .thenApply(body -> Futures.parseBody(MemberStatus.parser(), body))
                 .thenApply(status -> status.getId().equals(member.getId())
                         && RecoveryRule.holdsGroup(status, group)
-                        && status.getCurrentTerm() == term);
+                        && status.getCurrentTerm() == term
+                        && condition.test(status));
     }
 
     /** Starts an election, as in a leadership transfer from {@code leaderId}. Has no effect if a newer term has begun. */

@@ -12,8 +12,11 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
+import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.Revocation;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
@@ -23,6 +26,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a forced restore takes from a backup, and from the gateways. */
 class ForcedRestoreTest {
@@ -156,6 +161,27 @@ class ForcedRestoreTest {
                                 backup.policy().getPolicy().getModelsList(), OptionalLong.empty(), true, false)
                         .checkPreconditions(recovered.policy(), List.of()))
                 .hasMessageContainingAll("revoked-after", "needs reapprove");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMPLETE, false, 1", "HALTED, false, 1", "UNCHECKED, false, 0", "COMPLETE, true, 0"})
+    void backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated(
+            VersionProgress.Stage stage, boolean changedSinceBackup, int expectedCount) {
+        RolloutRecord record = RolloutRecord.newBuilder()
+                .setModel("triage")
+                .setActive(VersionProgress.newBuilder()
+                        .setStage(stage)
+                        .setVersion(ReplicaVersion.newBuilder().setDigest("revoked-after")))
+                .build();
+        ReplicatedState recorded = backup.applyCommand(
+                StateCommand.newBuilder().addRollouts(record).build());
+
+        ReplicatedState restored = new ForcedRestore(
+                        recorded, pollGateway(changedSinceBackup ? newest : backup), true, false, false)
+                .selectState(null, false)
+                .state();
+
+        assertThat(restored.message().getRolloutsList()).hasSize(expectedCount);
     }
 
     @Test

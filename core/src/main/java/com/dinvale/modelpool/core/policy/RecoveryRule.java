@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,6 +92,13 @@ public final class RecoveryRule {
     /** Returns whether a majority of the group runs. Those members then hold every committed entry. */
     public static boolean isMajorityRunning(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         return countRunningMembers(group, statuses) >= getMajority(group);
+    }
+
+    /** Returns whether a majority of the group runs, and cannot have returned with old disks. */
+    public static boolean isMajorityVerified(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
+        Map<String, MemberStatus> verified = new HashMap<>(statuses);
+        verified.values().removeIf(status -> !status.getHistoryVerified());
+        return isMajorityRunning(group, verified);
     }
 
     private static long countRunningMembers(RaftGroupSpec group, Map<String, MemberStatus> statuses) {

@@ -1,0 +1,11 @@
+# A forced restore took a completed rollout back
+
+**Found by** a model-run black-box test of the operator's tools.
+
+**Symptom.** After `snapshot restore --force --keep-models` with a backup from before or during a rollout, a critical model refused every request for 6 s, and then the replaced digest answered.
+
+**Cause.** The backup's rollout record was advanced to the gateways' policy as if that change had just been made.
+
+**Fix.** Unless a running majority vouches for the state, the restore keeps only the records that had completed or halted at the version that is still active. The leader derives the others from the replicas.
+
+**Test.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`.
