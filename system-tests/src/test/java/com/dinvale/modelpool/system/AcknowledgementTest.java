@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a status of the admin API proves, with lagging controllers, silent gateways and old disks. */
@@ -26,8 +28,9 @@ class AcknowledgementTest {
     @TempDir
     Path directory;
 
-    @Test
-    void everyChangeWaitsForTheGatewaysAndCanBeRepeated() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyChangeWaitsForTheGatewaysAndCanBeRepeated(boolean leaderRestarts) {
         try (ControllerFixture fixture = new ControllerFixture(directory, ClusterSpec.createSmall(2, 1, 1))) {
             AdminClient client = fixture.cluster.getAdminClient();
             ControllerFixture.retryRequest(() -> client.sendRequest("POST", "/v1/workers/worker-1/drain", null));
@@ -44,6 +47,10 @@ class AcknowledgementTest {
             assertThat(conditionalWrite.get().status()).isEqualTo(503);
             assertThat(runConcurrently(calls)).extracting(AdminReply::status).containsOnly(503);
             fixture.cluster.getProcesses().resumeNode("gateway-0");
+            if (leaderRestarts) {
+                fixture.killNodes(fixture.getIds());
+                fixture.cluster.restartNode("controller-0", false);
+            }
 
             ControllerFixture.retryRequest(conditionalWrite);
             List<JsonNode> replies =

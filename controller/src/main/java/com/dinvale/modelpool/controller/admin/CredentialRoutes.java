@@ -9,11 +9,15 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Named admin tokens and client keys. A secret appears only in the reply that creates it; the state has its hash. */
 public final class CredentialRoutes {
@@ -21,8 +25,7 @@ public final class CredentialRoutes {
 
     private final StateWriter writer;
     private final StoreAccessRoutes storeRoutes;
-    private final UnconfirmedChanges unconfirmedTokens;
-    private final UnconfirmedChanges unconfirmedKeys;
+    private final UnconfirmedChanges unconfirmed;
 
     record TokenView(String name, String role) {}
 
@@ -31,8 +34,7 @@ public final class CredentialRoutes {
     public CredentialRoutes(StateWriter writer, StoreAccessRoutes storeRoutes) {
         this.storeRoutes = storeRoutes;
         this.writer = writer;
-        unconfirmedTokens = new UnconfirmedChanges(writer, AdminRequest::parseBody);
-        unconfirmedKeys = new UnconfirmedChanges(writer, AdminRequest::parseBody);
+        unconfirmed = new UnconfirmedChanges(writer);
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -45,7 +47,10 @@ public final class CredentialRoutes {
                                 .map(token -> new TokenView(token.getName(), token.getMayChange() ? "change" : "view"))
                                 .toList())));
         routes.addRoute(
-                "POST", "/v1/tokens", request -> unconfirmedTokens.runChange(request, () -> createToken(request)));
+                "POST",
+                "/v1/tokens",
+                request -> unconfirmed.runChange(
+                        request, normalizeBody(request), attempt -> createToken(request, attempt)));
         routes.addRoute("DELETE", "/v1/tokens/{name}", this::revokeToken);
         routes.addRoute(
                 "GET",
@@ -55,7 +60,11 @@ public final class CredentialRoutes {
                         writer.getState().policy().getPolicy().getClientKeysList().stream()
                                 .map(key -> new KeyView(key.getName(), List.copyOf(key.getModelsList())))
                                 .toList())));
-        routes.addRoute("POST", "/v1/keys", request -> unconfirmedKeys.runChange(request, () -> createKey(request)));
+        routes.addRoute(
+                "POST",
+                "/v1/keys",
+                request ->
+                        unconfirmed.runChange(request, normalizeBody(request), attempt -> createKey(request, attempt)));
         routes.addRoute("DELETE", "/v1/keys/{name}", this::revokeKey);
     }
 
@@ -70,7 +79,16 @@ public final class CredentialRoutes {
         });
     }
 
-    private CompletableFuture<UnconfirmedChanges.Change> createToken(AdminRequest request) {
+    /** Each run of a command may order the JSON fields differently. */
+    private static ByteBuffer normalizeBody(AdminRequest request) {
+        return ByteBuffer.wrap(JsonMapper.shared()
+                .writer()
+                .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                .writeValueAsBytes(request.parseBody()));
+    }
+
+    private CompletableFuture<UnconfirmedChanges.Change> createToken(
+            AdminRequest request, UnconfirmedChanges.Attempt attempt) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
         String role = body.path("role").stringValue("");
@@ -87,9 +105,13 @@ public final class CredentialRoutes {
                             "token",
                             name,
                             state.message().getAdminTokensList().stream()
+                                    .filter(token -> !attempt.isUnshownSecret(token.getTokenSha256()))
                                     .map(AdminToken::getName)
                                     .toList());
                     return state.addTokenIds(StateCommand.newBuilder()
+                            .setUnacknowledgedChange(
+                                    attempt.createEntry().setSecretSha256(RootToken.hashSecret(secret)))
+                            .addRemovedTokens(name)
                             .addAddedTokens(AdminToken.newBuilder()
                                     .setName(name)
                                     .setMayChange(role.equals("change"))
@@ -98,9 +120,7 @@ public final class CredentialRoutes {
                                     request.author(), "create token " + name + " with role " + role)));
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
-                        state.policy().getRevision(),
-                        Map.of("name", name, "role", role, "token", secret),
-                        later -> later.findToken(RootToken.hashSecret(secret)) != null));
+                        state.policy().getRevision(), Map.of("name", name, "role", role, "token", secret)));
     }
 
     /** A repeated request also waits for the fence and the grants, so that its 404 is as final as a 200. */
@@ -126,7 +146,8 @@ public final class CredentialRoutes {
                 });
     }
 
-    private CompletableFuture<UnconfirmedChanges.Change> createKey(AdminRequest request) {
+    private CompletableFuture<UnconfirmedChanges.Change> createKey(
+            AdminRequest request, UnconfirmedChanges.Attempt attempt) {
         JsonNode body = request.parseBody();
         String name = parseName("name", body.path("name"));
         if (!body.path("models").isArray() || body.path("models").isEmpty()) {
@@ -145,22 +166,27 @@ public final class CredentialRoutes {
                 .build();
         return writer.commitChange(request.author(), state -> {
                     Policy policy = state.policy().getPolicy();
+                    List<ClientKey> retainedKeys = policy.getClientKeysList().stream()
+                            .filter(other -> !attempt.isUnshownSecret(other.getKeySha256()))
+                            .toList();
                     checkNewName(
                             "key",
                             name,
-                            policy.getClientKeysList().stream()
-                                    .map(ClientKey::getName)
-                                    .toList());
-                    return Commands.createPolicyChange(
-                            state.policy(),
-                            policy.toBuilder().addClientKeys(key).build(),
-                            request.author(),
-                            "create key " + name + " for " + models);
+                            retainedKeys.stream().map(ClientKey::getName).toList());
+                    return Objects.requireNonNull(Commands.createPolicyChange(
+                                    state.policy(),
+                                    policy.toBuilder()
+                                            .clearClientKeys()
+                                            .addAllClientKeys(retainedKeys)
+                                            .addClientKeys(key)
+                                            .build(),
+                                    request.author(),
+                                    "create key " + name + " for " + models))
+                            .setUnacknowledgedChange(attempt.createEntry().setSecretSha256(key.getKeySha256()));
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
-                        Map.of("revision", state.policy().getRevision(), "name", name, "key", secret),
-                        later -> later.policy().getPolicy().getClientKeysList().contains(key)));
+                        Map.of("revision", state.policy().getRevision(), "name", name, "key", secret)));
     }
 
     /** A repeated request also waits for the fence, so that its 404 is as final as a 200. */

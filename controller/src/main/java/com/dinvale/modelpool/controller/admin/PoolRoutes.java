@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.pool.PoolFile;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.PoolChange;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +68,7 @@ public final class PoolRoutes {
         this.memberPoller = memberPoller;
         this.loop = loop;
         this.executor = executor;
-        unconfirmed = new UnconfirmedChanges(writer, UnconfirmedChanges::hashBody);
+        unconfirmed = new UnconfirmedChanges(writer);
         termStartNanos = loop.getNanos();
     }
 
@@ -159,14 +161,33 @@ public final class PoolRoutes {
 
     private CompletableFuture<?> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
         request.checkParameters("dry_run", "prune", "reapprove", "summary");
-        return request.hasFlag("dry_run")
-                ? parseAndCommit(request, models).thenApply(UnconfirmedChanges.Change::reply)
-                : unconfirmed.runChange(request, () -> parseAndCommit(request, models));
+        if (request.hasFlag("dry_run")) {
+            return parseAndCommit(request, null, models).thenApply(UnconfirmedChanges.Change::reply);
+        }
+        return unconfirmed.runChange(
+                request,
+                request.body(),
+                attempt -> attempt.earlier()
+                        .flatMap(earlier -> findLastChange(earlier.getRevision()))
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() ->
+                                parseAndCommit(request, attempt.createEntry().build(), models)));
     }
 
-    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
+    /** Returns the change of {@code revision}, unless a later one has changed the models. */
+    private Optional<UnconfirmedChanges.Change> findLastChange(long revision) {
+        ReplicatedState state = writer.getState();
+        return state.message().getHistoryList().reversed().stream()
+                .filter(entry -> entry.getChangesCount() > 0)
+                .findFirst()
+                .filter(entry -> entry.getRevision() == revision)
+                .map(entry -> new UnconfirmedChanges.Change(
+                        state.policy().getRevision(), new ChangeResult(revision, List.copyOf(entry.getChangesList()))));
+    }
+
+    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. {@code entry} is null in a dry run. */
     private CompletableFuture<UnconfirmedChanges.Change> parseAndCommit(
-            AdminRequest request, Supplier<List<ModelPolicy>> models) {
+            AdminRequest request, @Nullable UnacknowledgedChange entry, Supplier<List<ModelPolicy>> models) {
         ReplicatedState state = writer.getState();
         return CompletableFuture.supplyAsync(
                         () -> {
@@ -181,12 +202,15 @@ public final class PoolRoutes {
                             return change;
                         },
                         executor)
-                .thenComposeAsync(change -> lookUpAndCommit(request, change, Set.of()), loop);
+                .thenComposeAsync(change -> lookUpAndCommit(request, entry, change, Set.of()), loop);
     }
 
     /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */
     private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
-            AdminRequest request, PoolChange change, Set<String> requiredDigests) {
+            AdminRequest request,
+            @Nullable UnacknowledgedChange entry,
+            PoolChange change,
+            Set<String> requiredDigests) {
         PolicySnapshot current = writer.getState().policy();
         List<String> digests = change.models().stream()
                 .flatMap(model -> ModelSchema.listDigests(model).stream()
@@ -198,13 +222,18 @@ public final class PoolRoutes {
         return store.findArtifacts(digests)
                 .thenComposeAsync(
                         found -> commitPool(
-                                request, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
+                                request,
+                                entry,
+                                change,
+                                new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
                         loop);
     }
 
     private CompletableFuture<UnconfirmedChanges.Change> commitPool(
-            AdminRequest request, PoolChange change, ArtifactLookup.Result lookup) {
-        boolean dryRun = request.hasFlag("dry_run");
+            AdminRequest request,
+            @Nullable UnacknowledgedChange entry,
+            PoolChange change,
+            ArtifactLookup.Result lookup) {
         List<String> changes = new ArrayList<>();
         return writer.commitChange(request.author(), state -> {
                     PolicySnapshot current = state.policy();
@@ -221,24 +250,20 @@ public final class PoolRoutes {
                                     .build(),
                             request.author(),
                             request.parameters().getOrDefault("summary", "apply"));
-                    return dryRun ? null : command;
+                    return entry == null || command == null ? null : command.setUnacknowledgedChange(entry);
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
-                        new ChangeResult(state.policy().getRevision(), changes),
-                        later -> PoolDiff.describeChanges(
-                                        state.policy().getPolicy().getModelsList(),
-                                        later.policy().getPolicy().getModelsList())
-                                .isEmpty()))
+                        new ChangeResult(state.policy().getRevision(), changes)))
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
                     case ArtifactLookup.IncompleteException incomplete ->
-                        lookUpAndCommit(request, change, incomplete.getRequiredDigests());
+                        lookUpAndCommit(request, entry, change, incomplete.getRequiredDigests());
                     case ReserveCheck.CapacityException _
                     when loop.getNanos() - termStartNanos
                             < SESSIONS.workerConnectTimeout().toNanos() ->
                         CompletableFuture.completedFuture(true)
                                 .thenComposeAsync(
-                                        _ -> commitPool(request, change, lookup),
+                                        _ -> commitPool(request, entry, change, lookup),
                                         CompletableFuture.delayedExecutor(
                                                 ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);

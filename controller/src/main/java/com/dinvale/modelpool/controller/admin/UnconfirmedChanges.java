@@ -1,69 +1,93 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Digests;
+import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Keeps the replies to changes that were committed but not confirmed in time. A caller that repeats its request, as the
- * 503 asks, gets that reply instead of a refusal for a taken name or a stale revision. Lives for one term, and is
- * confined to the event loop.
+ * Lets a caller repeat a request, as a 503 asks, that would otherwise be refused for a taken name or a stale revision. The
+ * replicated state has the request from its commit until just before its success reply, so every leader knows whether
+ * anybody can have got that reply. Lives for one term, and is confined to the event loop.
  */
 final class UnconfirmedChanges {
-    private static final int MAX_COUNT = 64;
-
     private final StateWriter writer;
-    private final Function<AdminRequest, Object> bodyIdentity;
-    private final SequencedMap<Key, Change> changesByRequest = new LinkedHashMap<>();
 
-    /** A committed change. {@code inEffect} tests that no later change has replaced it. */
-    record Change(long revision, Object reply, Predicate<ReplicatedState> inEffect) {}
+    /** A call can fail on another thread. */
+    private final Queue<ByteString> runningHashes = new ConcurrentLinkedQueue<>();
 
-    private record Key(Author author, Map<String, String> parameters, String ifMatch, Object body) {}
+    /** A committed change. */
+    record Change(long revision, Object reply) {}
 
-    /** {@code bodyIdentity} returns equal values for requests whose bodies count as the same. */
-    UnconfirmedChanges(StateWriter writer, Function<AdminRequest, Object> bodyIdentity) {
-        this.bodyIdentity = bodyIdentity;
+    /** One call of a request. {@code earlier} is present if an identical call was committed and has failed. */
+    record Attempt(ByteString requestSha256, Optional<UnacknowledgedChange> earlier) {
+        /** Returns the entry for the command of this attempt. */
+        UnacknowledgedChange.Builder createEntry() {
+            return UnacknowledgedChange.newBuilder().setRequestSha256(requestSha256);
+        }
+
+        /** Returns whether the earlier call created the secret, which nobody knows then. */
+        boolean isUnshownSecret(ByteString secretSha256) {
+            return earlier.isPresent() && earlier.get().getSecretSha256().equals(secretSha256);
+        }
+    }
+
+    UnconfirmedChanges(StateWriter writer) {
         this.writer = writer;
     }
 
-    /** Calls {@code committer} unless {@code request} is a repetition, and completes with the acknowledged reply. */
-    CompletableFuture<?> runChange(AdminRequest request, Supplier<CompletableFuture<Change>> committer) {
-        Change earlier = changesByRequest.isEmpty() ? null : changesByRequest.remove(createKey(request));
-        CompletableFuture<Change> committed =
-                earlier != null && earlier.inEffect().test(writer.getState())
-                        ? CompletableFuture.completedFuture(earlier)
-                        : committer.get();
-        return committed.thenCompose(change -> writer.awaitAcknowledgement(
-                        change.equals(earlier) ? writer.getState().policy().getRevision() : change.revision())
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        changesByRequest.put(createKey(request), change);
-                        if (changesByRequest.size() > MAX_COUNT) {
-                            changesByRequest.pollFirstEntry();
-                        }
-                    }
-                })
-                .thenApply(_ -> change.reply()));
+    /** Calls {@code committer}, and completes with the acknowledged reply. {@code body} is equal in identical requests. */
+    CompletableFuture<?> runChange(
+            AdminRequest request, ByteBuffer body, Function<Attempt, CompletableFuture<Change>> committer) {
+        ByteString hash = hashRequest(request, body);
+        Attempt attempt =
+                new Attempt(hash, runningHashes.contains(hash) ? Optional.empty() : findEntry(writer.getState(), hash));
+        runningHashes.add(hash);
+        return CompletableFuture.completedFuture(attempt)
+                .thenCompose(committer)
+                .thenCompose(change -> writer.awaitAcknowledgement(change.revision())
+                        .thenCompose(_ -> removeEntry(hash))
+                        .thenApply(_ -> change.reply()))
+                .whenComplete((_, _) -> runningHashes.remove(hash));
     }
 
-    private Key createKey(AdminRequest request) {
-        return new Key(request.author(), request.parameters(), request.ifMatch(), bodyIdentity.apply(request));
+    private CompletableFuture<ReplicatedState> removeEntry(ByteString hash) {
+        return findEntry(writer.getState(), hash).isEmpty()
+                ? CompletableFuture.completedFuture(writer.getState())
+                : writer.commitChange(
+                        Author.SYSTEM, _ -> StateCommand.newBuilder().setAcknowledgedRequestSha256(hash));
     }
 
-    /** Identifies a body that is too large to keep. */
-    static ByteBuffer hashBody(AdminRequest request) {
+    /** An entry of an earlier epoch may come from a backup that was saved just before the success reply. */
+    private static Optional<UnacknowledgedChange> findEntry(ReplicatedState state, ByteString hash) {
+        long epoch = state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT;
+        return state.message().getUnacknowledgedChangesList().stream()
+                .filter(entry -> entry.getRequestSha256().equals(hash)
+                        && entry.getRevision() >> ReplicatedState.EPOCH_SHIFT == epoch)
+                .findAny();
+    }
+
+    private static ByteString hashRequest(AdminRequest request, ByteBuffer body) {
         MessageDigest hash = Digests.createSha256();
-        hash.update(request.body().duplicate());
-        return ByteBuffer.wrap(hash.digest());
+        hash.update(JsonMapper.shared()
+                .writeValueAsBytes(List.of(
+                        request.author().name(),
+                        request.author().tokenSha256().toByteArray(),
+                        new TreeMap<>(request.parameters()),
+                        request.ifMatch())));
+        hash.update(body.duplicate());
+        return ByteString.copyFrom(hash.digest());
     }
 }

@@ -2,13 +2,13 @@ package com.dinvale.modelpool.controller.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +47,25 @@ class UnconfirmedChangesTest implements StateWriter {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-repeat-after-503.md", message = "there is already a key")
+    void secretThatWasShownIsNotReplacedUnderAnotherLeader() {
+        assertRepetitionGivesTheSecret();
+        beginTerm();
+
+        assertThatThrownBy(() -> sendRequest("POST", "/v1/keys").join()).hasMessageContaining("there is already a key");
+    }
+
+    @Test
+    void repetitionLeavesTheKeyOfAnotherRequest() {
+        String firstBody = body;
+        sendRequest("DELETE", "/v1/keys/billing").join();
+        body = body.replace("*", "receipt");
+        assertRepetitionGivesTheSecret();
+        body = firstBody;
+
+        assertThatThrownBy(() -> sendRequest("POST", "/v1/keys").join()).hasMessageContaining("there is already a key");
+    }
+
+    @Test
     void repetitionUnderAnotherLeaderGivesASecret() {
         beginTerm();
 

@@ -16,6 +16,7 @@ import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.Revocation;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.StateCommandOrBuilder;
+import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.api.proto.WorkerAddress;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
@@ -40,6 +41,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     static final int MAX_SYSTEM_HISTORY_ENTRIES = 100;
 
     public static final int MAX_REVOCATIONS = RevokedIds.MAX_REVOCATIONS;
+
+    private static final int MAX_UNACKNOWLEDGED_CHANGES = 256;
 
     public static ReplicatedState parseState(ControllerState message) {
         checkFormat(message.getFormatVersion());
@@ -97,9 +100,24 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
         if (command.hasHistory()) {
             recordHistory(command.getHistory(), next);
         }
+        recordAcknowledgement(command, next);
         RolloutLedger nextRollouts = rollouts.applyCommand(command, List.copyOf(next.getHistoryList()));
         next.clearRollouts().addAllRollouts(nextRollouts.listRecords());
         return new ReplicatedState(next.build(), nextPolicy, nextRollouts);
+    }
+
+    private void recordAcknowledgement(StateCommand command, ControllerState.Builder next) {
+        List<UnacknowledgedChange> entries = new ArrayList<>(message.getUnacknowledgedChangesList());
+        entries.removeIf(entry -> entry.getRequestSha256().equals(command.getAcknowledgedRequestSha256())
+                || entry.getRequestSha256()
+                        .equals(command.getUnacknowledgedChange().getRequestSha256()));
+        if (command.hasUnacknowledgedChange()) {
+            entries.add(command.getUnacknowledgedChange().toBuilder()
+                    .setRevision(next.getPolicy().getRevision())
+                    .build());
+        }
+        next.clearUnacknowledgedChanges()
+                .addAllUnacknowledgedChanges(selectNewest(entries, MAX_UNACKNOWLEDGED_CHANGES));
     }
 
     private List<AdminToken> listTokensAfter(StateCommandOrBuilder command) {
