@@ -29,6 +29,7 @@ final class GatewayNode extends Node {
     final World world;
     private @Nullable Incarnation incarnation;
     private StoredPolicy disk = StoredPolicy.createEmpty(1);
+    private long socketId = 1;
 
     GatewayNode(World world, String id) {
         super(world, id);
@@ -115,6 +116,11 @@ final class GatewayNode extends Node {
         disk = new StoredPolicy(disk.storageId() + 1, policy, false);
     }
 
+    /** The gateway must be stopped. Its next process has the same address, but another kernel. */
+    void replaceKernel() {
+        socketId++;
+    }
+
     Policy getStoredPolicy() {
         return disk.policy();
     }
@@ -157,6 +163,7 @@ final class GatewayNode extends Node {
             core = new GatewayCore<>(
                     RoutingOptions.createDefault(id),
                     id,
+                    socketId,
                     world.random.nextLong(1, Long.MAX_VALUE),
                     disk,
                     process,

@@ -243,6 +243,29 @@ class GatewayMembershipTest {
         assertThat(removed).noneMatch(GatewayNode::hasLease);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true, true", "1, false, false", "2, false, true", "3, false, true"})
+    void successorOnAnotherMachineServes(int gatewayCount, boolean keepsDisk, boolean expectedAcknowledgement) {
+        startPool(gatewayCount);
+        GatewayNode replaced = world.gateways.getFirst();
+        for (int round = 0; round < 3; round++) {
+            replaced.killProcess();
+            replaced.replaceKernel();
+            if (!keepsDisk) {
+                replaced.replaceDisk(Policy.getDefaultInstance());
+            }
+            replaced.startProcess();
+            world.time.advanceBy(2 * SECOND);
+            assertThat(replaced.hasLease()).isTrue();
+            assertThat(replaced.getQuotas().getOwnShare()).isEqualTo(1.0 / gatewayCount);
+            assertThat(revokeWithin(5 * SECOND)).isEqualTo(expectedAcknowledgement);
+        }
+
+        forceRemovals(List.of(replaced));
+        assertThat(revokeWithin(SECOND)).isTrue();
+        assertThat(replaced.hasLease()).isTrue();
+    }
+
     @Test
     void newGatewaysServeAfterMostOthersHaveCrashed() {
         startPool(3);

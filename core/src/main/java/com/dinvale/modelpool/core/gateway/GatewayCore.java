@@ -64,6 +64,7 @@ public final class GatewayCore<P> {
     public GatewayCore(
             RoutingOptions options,
             String linkAddress,
+            long socketId,
             long incarnation,
             StoredPolicy stored,
             Scheduler scheduler,
@@ -75,7 +76,7 @@ public final class GatewayCore<P> {
         router = new Router<>(scheduler, random, new RoutingSide(), options);
         slowDetector = new SlowGatewayDetector(scheduler, host);
         coordinator = new GatewayCoordinator(
-                gatewayId, linkAddress, incarnation, stored, leaseScheduler, new CoordinationSide());
+                gatewayId, linkAddress, socketId, incarnation, stored, leaseScheduler, new CoordinationSide());
     }
 
     public Router<P> getRouter() {

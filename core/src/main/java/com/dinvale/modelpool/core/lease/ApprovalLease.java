@@ -96,9 +96,7 @@ final class ApprovalLease {
         voters = GatewayMembers.listVoters(policy.getGatewaysList());
         // Fences do not wait for a gateway that is declared stopped, so it must be registered again before it serves.
         registered = policy.getGatewaysList().stream()
-                .anyMatch(member -> member.getId().equals(self.getId())
-                        && !member.getDeclaredStopped()
-                        && member.getLinkAddress().equals(self.getLinkAddress()));
+                .anyMatch(member -> GatewayMembers.isRegistrationOf(member, self) && !member.getDeclaredStopped());
         if (pendingGrant != null) {
             onGrant(pendingGrant);
         }
@@ -182,9 +180,8 @@ final class ApprovalLease {
         }
         long[] confirmedNanos = new long[voters.size()];
         for (int index = 0; index < confirmedNanos.length; index++) {
-            String id = voters.get(index).getId();
-            Peer peer = peers.get(id);
-            if (id.equals(self.getId())) {
+            Peer peer = peers.get(voters.get(index).getId());
+            if (GatewayMembers.isSameGateway(voters.get(index), self)) {
                 confirmedNanos[index] = caughtUp ? nowNanos : 0;
             } else if (peer != null && (caughtUp || !voters.get(index).getDeclaredStopped())) {
                 confirmedNanos[index] = peer.confirmedNanos;

@@ -84,13 +84,20 @@ public final class GatewayCoordinator {
 
     private @Nullable Runnable onLeft;
 
-    /** {@code incarnation} is random, not 0, and new in every process. */
+    /** {@code incarnation} is random, not 0, and new in every process. {@code socketId} is as in {@link GatewayMember}. */
     public GatewayCoordinator(
-            String id, String linkAddress, long incarnation, StoredPolicy stored, Scheduler scheduler, Host host) {
+            String id,
+            String linkAddress,
+            long socketId,
+            long incarnation,
+            StoredPolicy stored,
+            Scheduler scheduler,
+            Host host) {
         self = GatewayMember.newBuilder()
                 .setId(id)
                 .setLinkAddress(linkAddress)
                 .setStorageId(stored.storageId())
+                .setSocketId(socketId)
                 .build();
         this.incarnation = incarnation;
         this.host = host;
@@ -271,9 +278,7 @@ public final class GatewayCoordinator {
             applyPolicy(PolicyUpdate.newBuilder().setPolicy(policy.getNewest()).build());
         }
         GatewayMember member = listedPeers.get(message.getGatewayId());
-        return getPolicy().getRevision() == 0
-                || (member != null
-                        && GatewayMembers.matchesProcess(member, message.getLinkAddress(), message.getStorageId()));
+        return getPolicy().getRevision() == 0 || (member != null && GatewayMembers.matchesSender(member, message));
     }
 
     public void onPeerMessage(PeerMessage message) {
@@ -285,8 +290,10 @@ public final class GatewayCoordinator {
         recordContact(nowNanos);
         lastPeerNanos = nowNanos;
         silences.recordContact(
-                new GatewayMembers.Key(
-                        message.getGatewayId(), member == null ? message.getLinkAddress() : member.getLinkAddress()),
+                member == null
+                        ? new GatewayMembers.Key(
+                                message.getGatewayId(), message.getLinkAddress(), message.getSocketId())
+                        : GatewayMembers.getKey(member),
                 nowNanos);
         long echoNanos = message.getEchoIncarnation() == incarnation ? message.getEchoNanos() : 0;
         Peer peer = peers.computeIfAbsent(message.getGatewayId(), Peer::new);
@@ -336,8 +343,7 @@ public final class GatewayCoordinator {
                 .forEach(member -> listedPeers.putIfAbsent(member.getId(), member));
         peers.values().removeIf(peer -> {
             GatewayMember member = listedPeers.get(peer.id);
-            return member == null
-                    || !GatewayMembers.matchesProcess(member, peer.latest.getLinkAddress(), peer.latest.getStorageId());
+            return member == null || !GatewayMembers.matchesSender(member, peer.latest);
         });
         silences.onPolicy(next.getPolicy());
         memberIds.clear();
@@ -430,6 +436,7 @@ public final class GatewayCoordinator {
                 .setIncarnation(incarnation)
                 .setLinkAddress(self.getLinkAddress())
                 .setStorageId(self.getStorageId())
+                .setSocketId(self.getSocketId())
                 .setAppliedRevision(policy.getStoredRevision())
                 .setPolicyVersion(policy.getAppliedVersion())
                 .addAllDisputedGatewayIds(silences.listDisputedIds())
@@ -463,6 +470,7 @@ public final class GatewayCoordinator {
                         .setClusterId(policy.getAppliedVersion().getClusterId())
                         .setLinkAddress(self.getLinkAddress())
                         .setStorageId(self.getStorageId())
+                        .setSocketId(self.getSocketId())
                         .setResumed(policy.isResumable())
                         .setIncarnation(incarnation)
                         .setSequence(++sequence)

@@ -23,13 +23,7 @@ final class GatewayRecord {
     /** Returns the record of the process that {@code member} stands for, or of its successor. */
     static @Nullable GatewayRecord findRecord(Map<String, GatewayRecord> records, GatewayMember member) {
         GatewayRecord record = records.get(member.getId());
-        return record != null
-                        // A member that has never stored a policy has no disk by which to recognize its successor.
-                        && ((member.getStorageId() == 0 && record.latest.getStorageId() != 0)
-                                || GatewayMembers.matchesProcess(
-                                        member, record.latest.getLinkAddress(), record.latest.getStorageId()))
-                ? record
-                : null;
+        return record != null && GatewayMembers.matchesSender(member, record.latest) ? record : null;
     }
 
     void recordReport(LeaseRequestMessage report, long nowNanos, long fencedRevision) {

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.Policy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,9 @@ final class GatewayRegistry {
 
     private boolean isHeardByPeer(GatewayMember member, Policy policy) {
         return policy.getGatewaysList().contains(member)
-                && records.values().stream()
+                && records.entrySet().stream()
+                        .filter(entry -> !entry.getKey().equals(member.getId()))
+                        .map(Map.Entry::getValue)
                         .anyMatch(record -> isLive(record)
                                 && record.latest.getAppliedRevision() > policy.getPreviousGatewaysRevision()
                                 && !record.latest.getSilentGatewayIdsList().contains(member.getId()));
@@ -211,19 +214,21 @@ final class GatewayRegistry {
         if (canFence(policy.getPreviousGatewaysList())) {
             return policy.getGatewaysList();
         }
-        Map<String, GatewayMember> members = new TreeMap<>();
-        policy.getGatewaysList().forEach(member -> members.put(member.getId(), member));
+        // An entry with the same id stays, because its process may still serve.
+        List<GatewayMember> members = new ArrayList<>(policy.getGatewaysList());
         records.forEach((id, record) -> {
-            if (canRegister(record, members.size())) {
-                members.putIfAbsent(
-                        id,
-                        createMember(id, record)
-                                .setQuotaSuspended(true)
-                                .setNonvoting(true)
-                                .build());
+            GatewayMember added = createMember(id, record)
+                    .setQuotaSuspended(true)
+                    .setNonvoting(true)
+                    .build();
+            if (canRegister(record, members.size())
+                    && members.stream().noneMatch(member -> GatewayMembers.isRegistrationOf(member, added))) {
+                members.add(added);
             }
         });
-        return List.copyOf(members.values());
+        return members.stream()
+                .sorted(Comparator.comparing(GatewayMember::getId))
+                .toList();
     }
 
     private boolean canRegister(GatewayRecord record, int memberCount) {
@@ -234,22 +239,27 @@ final class GatewayRegistry {
         return GatewayMember.newBuilder()
                 .setId(id)
                 .setLinkAddress(record.latest.getLinkAddress())
-                .setStorageId(record.latest.getStorageId());
+                .setStorageId(record.latest.getStorageId())
+                .setSocketId(record.latest.getSocketId());
     }
 
     private static String describeChange(List<GatewayMember> before, List<GatewayMember> after) {
         Map<String, GatewayMember> remaining = new TreeMap<>();
-        before.forEach(member -> remaining.put(member.getId(), member));
+        before.stream()
+                .filter(member -> !after.contains(member))
+                .forEach(member -> remaining.put(member.getId(), member));
         List<String> parts = new ArrayList<>();
-        for (GatewayMember member : after) {
+        for (GatewayMember member :
+                after.stream().filter(other -> !before.contains(other)).toList()) {
             GatewayMember previous = remaining.remove(member.getId());
             if (previous == null
                     || previous.getDeclaredStopped() != member.getDeclaredStopped()
                     || previous.getNonvoting() != member.getNonvoting()
                     || previous.getStorageId() != member.getStorageId()
+                    || previous.getSocketId() != member.getSocketId()
                     || !previous.getLinkAddress().equals(member.getLinkAddress())) {
                 parts.add("registered " + member.getId() + (member.getNonvoting() ? " without a vote" : ""));
-            } else if (!previous.equals(member)) {
+            } else {
                 parts.add((member.getQuotaSuspended() ? "suspended" : "restored") + " the quota share of "
                         + member.getId());
             }

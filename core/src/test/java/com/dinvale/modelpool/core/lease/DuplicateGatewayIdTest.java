@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.VirtualScheduler;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -27,11 +26,12 @@ class DuplicateGatewayIdTest implements PolicyLog {
             .addGateways(GatewayMember.newBuilder()
                     .setId("gateway")
                     .setLinkAddress("first:1")
-                    .setStorageId(1))
+                    .setStorageId(1)
+                    .setSocketId(1))
             .build();
     private long fencedRevision;
 
-    private void runProcess(String linkAddress, long storageId) {
+    private void runProcess(String linkAddress, long storageId, long socketId) {
         clock.scheduleRepeating(
                 SECOND / 10,
                 () -> authority.onReport(
@@ -40,6 +40,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
                                 .setIncarnation(2)
                                 .setLinkAddress(linkAddress)
                                 .setStorageId(storageId)
+                                .setSocketId(socketId)
                                 .setAppliedRevision(policy.getRevision())
                                 .setProbe(lastProbe)
                                 .build()));
@@ -48,7 +49,7 @@ class DuplicateGatewayIdTest implements PolicyLog {
 
     @Test
     void processWithAnotherAddressAndDiskCountsOnlyAfterAForcedRemoval() {
-        runProcess("second:1", 2);
+        runProcess("second:1", 2, 2);
         assertThat(fencedRevision).isZero();
 
         updatePolicy("", authority.createForcedRemoval(List.of("gateway")), _ -> {});
@@ -60,15 +61,21 @@ class DuplicateGatewayIdTest implements PolicyLog {
 
     @Test
     void processThatMovedWithItsDiskCounts() {
-        runProcess("second:1", 1);
+        runProcess("second:1", 1, 2);
 
         assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "fenced beside a process")
+    void processWithTheSameSocketAndAnEmptyDiskCounts() {
+        runProcess("first:1", 2, 1);
+
+        assertThat(fencedRevision).isGreaterThan(REVOKING_REVISION);
+    }
+
+    @Test
     void processThatAdvertisesTheSameAddressFromAnotherMachineDoesNotCount() {
-        runProcess("first:1", 2);
+        runProcess("first:1", 2, 2);
 
         assertThat(fencedRevision)
                 .as("fenced beside a process that may still serve")

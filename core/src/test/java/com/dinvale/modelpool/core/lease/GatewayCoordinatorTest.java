@@ -31,6 +31,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
                                     .setId(id)
                                     .setLinkAddress(id + ":1")
                                     .setStorageId(1)
+                                    .setSocketId(1)
                                     .build())
                             .toList())
                     .build(),
@@ -48,7 +49,7 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     }
 
     private GatewayCoordinator startGateway(Policy stored) {
-        return new GatewayCoordinator("a", "a:1", INCARNATION, new StoredPolicy(1, stored, false), clock, this);
+        return new GatewayCoordinator("a", "a:1", 1, INCARNATION, new StoredPolicy(1, stored, false), clock, this);
     }
 
     private static void sendFromLeader(GatewayCoordinator gateway, Policy policy) {
@@ -82,8 +83,17 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
     }
 
     @ParameterizedTest
-    @CsvSource({"b, b:1, 2, true", "b, moved:1, 1, true", "b, copy:1, 2, false", "scratch, copy:1, 2, false"})
-    void onlyAListedProcessRelaysAPolicyOrConfirmsALease(String id, String address, long storageId, boolean expected) {
+    @CsvSource({
+        "b, b:1, 2, 0, true",
+        "b, b:1, 2, 1, true",
+        "b, b:1, 2, 2, false",
+        "b, moved:1, 1, 2, true",
+        "b, copy:1, 2, 0, false",
+        "b, copy:1, 2, 2, false",
+        "scratch, copy:1, 2, 2, false"
+    })
+    void onlyAListedProcessRelaysAPolicyOrConfirmsALease(
+            String id, String address, long storageId, long socketId, boolean expected) {
         GatewayCoordinator gateway = startWithPolicy(COMMON);
         Policy next = createSuccessor(COMMON, 2);
 
@@ -91,10 +101,22 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
                 .setGatewayId(id)
                 .setLinkAddress(address)
                 .setStorageId(storageId)
+                .setSocketId(socketId)
                 .build());
 
         assertThat(gateway.getPolicy().getPolicy()).isEqualTo(expected ? next : COMMON);
         assertThat(gateway.hasLease()).isEqualTo(expected);
+    }
+
+    @Test
+    void processWithOnlyTheIdAndAddressOfAMemberHasNoLease() {
+        Policy.Builder other = COMMON.toBuilder();
+        other.getGatewaysBuilder(0).setStorageId(2).setSocketId(2);
+        GatewayCoordinator gateway = startWithPolicy(other.build());
+
+        gateway.onPeerMessage(createConfirmation(other.build()).build());
+
+        assertThat(gateway.hasLease()).isFalse();
     }
 
     @Test

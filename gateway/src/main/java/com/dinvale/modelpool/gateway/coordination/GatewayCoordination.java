@@ -91,6 +91,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         core = new GatewayCore<>(
                 options,
                 linkAddress,
+                SocketIds.computeSocketId(settings.getListenAddress(mesh.getPort())),
                 hello.getIncarnation(),
                 store.getInitialPolicy(),
                 transport.getLoop(),
