@@ -125,7 +125,12 @@ public final class FenceService implements LeaderService {
 
     @Override
     public void onMessage(NodeSession session, NodeMessage message) {
-        if (message.hasLease() && session.getHello().hasGateway()) {
+        String clusterId = message.getLease().getPolicyVersion().getClusterId();
+        if (!clusterId.isEmpty()
+                && !clusterId.equals(context.getPolicy().getPolicy().getClusterId())) {
+            // The gateway has got that policy since its hello. Its next hello is refused with the cause.
+            session.close();
+        } else if (message.hasLease() && session.getHello().hasGateway()) {
             authority.onReport(session.getHello().getNodeId(), message.getLease());
         }
     }

@@ -78,6 +78,7 @@ public final class GatewayCoordinator {
     private long nextDirectoryRequestNanos;
     private long relayedPolicyCount;
     private boolean hasLeader;
+    private long leaderTimeoutNanos;
     private boolean draining;
     /** 0 unless the gateway is leaving. */
     private long leaveDeadlineNanos;
@@ -231,6 +232,11 @@ public final class GatewayCoordinator {
         ticker.cancel();
     }
 
+    /** Ignores the peers until a leader sends a policy, {@link #onLeaderLost} is called, or {@code resumeNanos} have passed. */
+    public void awaitLeader() {
+        leaderTimeoutNanos = clock.getNanos() + THRESHOLDS.resumeNanos();
+    }
+
     public void onLeaderConnected() {
         hasLeader = true;
         reportToLeader(true);
@@ -238,6 +244,7 @@ public final class GatewayCoordinator {
 
     public void onLeaderLost() {
         hasLeader = false;
+        leaderTimeoutNanos = 0;
     }
 
     public void onLeaderMessage(ControllerMessage message) {
@@ -267,6 +274,10 @@ public final class GatewayCoordinator {
      * of this cluster, or use the id of a running gateway. Without a policy, this applies the one from the disk first.
      */
     public boolean admitPeer(PeerMessage message) {
+        // The first policy decides the cluster, and the peers may still belong to one that a restore has replaced.
+        if (getPolicy().getRevision() == 0 && (hasLeader || clock.getNanos() < leaderTimeoutNanos)) {
+            return false;
+        }
         String clusterId = policy.getNewest().getClusterId();
         if (message.getGatewayId().equals(self.getId())
                 || (!clusterId.isEmpty()

@@ -24,7 +24,7 @@ public final class GatewayMembers {
      * a socket id, the address stands for it. An empty address is unknown, and matches.
      */
     private static boolean matchesProcess(GatewayMember member, String linkAddress, long storageId, long socketId) {
-        boolean sameSocket = socketId != 0 && member.getSocketId() != 0
+        boolean sameSocket = (socketId != 0 && member.getSocketId() != 0)
                 ? member.getSocketId() == socketId
                 : member.getLinkAddress().equals(linkAddress);
         return sameSocket

@@ -158,6 +158,33 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         assertThat(gateway.getPolicy().getPolicy().getClusterId()).isEqualTo("other");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void startingGatewayPrefersTheLeaderToPeersOfAReplacedCluster(boolean hasDisk, boolean welcomed) {
+        GatewayCoordinator gateway = startGateway(hasDisk ? COMMON : Policy.getDefaultInstance());
+        gateway.awaitLeader();
+        if (welcomed) {
+            gateway.onLeaderConnected();
+            clock.advanceBy(3 * SECOND);
+        }
+
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+        sendFromLeader(gateway, COMMON.toBuilder().setClusterId("restored").build());
+
+        assertThat(gateway.getPolicy().getPolicy().getClusterId()).isEqualTo("restored");
+    }
+
+    @Test
+    void startingGatewayUsesItsPeersIfNoLeaderAnswers() {
+        GatewayCoordinator gateway = startGateway(Policy.getDefaultInstance());
+        gateway.awaitLeader();
+        clock.advanceBy(2 * SECOND);
+
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+
+        assertThat(gateway.getPolicy().getPolicy()).isEqualTo(COMMON);
+    }
+
     @Test
     void revisionIsAppliedAtOnceAndConfirmedOnceItIsStored() {
         GatewayCoordinator gateway = startWithPolicy(COMMON);

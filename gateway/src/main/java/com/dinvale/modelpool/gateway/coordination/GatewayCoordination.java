@@ -101,6 +101,7 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
         coordinator = core.getCoordinator();
         slowDetector = core.getSlowDetector();
         backend = new RoutingBackend(transport, core.getRouter(), this::reportDemand);
+        coordinator.awaitLeader();
         leaderLink = new LeaderLink(transport, controllers, new LeaderListener());
     }
 
@@ -323,6 +324,11 @@ public final class GatewayCoordination implements MeterBinder, AutoCloseable {
 
         @Override
         public void onLeaderLost() {
+            coordinator.onLeaderLost();
+        }
+
+        @Override
+        public void onControllersUnreachable() {
             coordinator.onLeaderLost();
         }
     }

@@ -67,6 +67,9 @@ public final class LeaderLink implements AutoCloseable {
         void onLeaderMessage(ControllerMessage message);
 
         default void onLeaderLost() {}
+
+        /** As many dials in succession as there are controllers have opened no link. */
+        default void onControllersUnreachable() {}
     }
 
     private final Transport transport;
@@ -243,6 +246,7 @@ public final class LeaderLink implements AutoCloseable {
                         controllers,
                         address,
                         cause);
+                listener.onControllersUnreachable();
             }
             transport.getLoop().schedule(drawDelayNanos(leader != null), () -> dialController(leader));
             if (welcomed) {
