@@ -27,6 +27,10 @@ final class GatewayNode extends Node {
     private static final long DISK_WRITE_NANOS = 2 * World.MILLISECOND;
 
     final World world;
+
+    /** No write of the policy ends. */
+    boolean diskStalled;
+
     private @Nullable Incarnation incarnation;
     private StoredPolicy disk = StoredPolicy.createEmpty(1);
     private long socketId = 1;
@@ -243,6 +247,9 @@ final class GatewayNode extends Node {
 
         @Override
         public void storePolicy(Policy policy, boolean resumable, Runnable onStored) {
+            if (diskStalled) {
+                return;
+            }
             process.schedule(DISK_WRITE_NANOS, () -> {
                 disk = new StoredPolicy(disk.storageId(), policy, resumable);
                 onStored.run();

@@ -8,7 +8,7 @@ import java.util.Queue;
 final class NodeProcess implements Scheduler {
     final Node node;
     private final Environment environment;
-    private final long originNanos;
+    private long originNanos;
     private final double clockRate;
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
     private final Queue<Runnable> receivedMessages = new ArrayDeque<>();
@@ -37,6 +37,11 @@ final class NodeProcess implements Scheduler {
             }
         });
         return timer;
+    }
+
+    /** Sets the clock back, as if it had stood still for {@code nanos} of a pause. */
+    void rewindClock(long nanos) {
+        originNanos -= nanos;
     }
 
     void deliverMessage(Runnable handler) {

@@ -266,6 +266,27 @@ class GatewayMembershipTest {
         assertThat(replaced.hasLease()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void stalledDisksOfHalfOfTheGatewaysDelayAChangeByOneLease(int gatewayCount) {
+        startPool(gatewayCount);
+        world.gateways.subList(0, gatewayCount / 2).forEach(gateway -> gateway.diskStalled = true);
+        world.checker.servingGateways = world.gateways;
+
+        assertThat(revokeWithin(5 * SECOND)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-changes-need-half-of-the-gateways.md", message = "acknowledgement without disks")
+    void changeIsAcknowledgedWhileMostDisksOfGatewaysStall() {
+        startPool(3);
+        world.gateways.subList(0, 2).forEach(gateway -> gateway.diskStalled = true);
+
+        assertThat(revokeWithin(60 * SECOND))
+                .as("acknowledgement without disks")
+                .isTrue();
+    }
+
     @Test
     void newGatewaysServeAfterMostOthersHaveCrashed() {
         startPool(3);

@@ -19,6 +19,7 @@ import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -164,6 +165,11 @@ public final class GatewayCore<P> {
         @Override
         public void onWorkerMessage() {
             workerSilence.recordMessage();
+        }
+
+        @Override
+        public LongConsumer createClockListener(String workerId, long startNanos) {
+            return coordinator.createClockListener(workerId, startNanos);
         }
 
         @Override

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * EXPIRED       a grant; a majority confirms                                 HELD
  * EXPIRED, HELD a policy omits it, moves it or declares it stopped           UNREGISTERED
  * HELD          LEASE_NANOS pass after the last renewal                      EXPIRED
+ * HELD          a worker's clock shows that they have passed                 EXPIRED
  * HELD          a policy's new members lack a majority, and no grant holds   EXPIRED
  * </pre>
  *
@@ -52,6 +53,7 @@ final class ApprovalLease {
     private @Nullable LeaseGrant pendingGrant;
     private long leaderExpiryNanos;
     private long majorityExpiryNanos;
+    private long endedNanos;
 
     ApprovalLease(GatewayMember self, Map<String, Peer> peers) {
         this.self = self;
@@ -66,7 +68,21 @@ final class ApprovalLease {
         if (!registered) {
             return State.UNREGISTERED;
         }
-        return nowNanos < getExpiryNanos() ? State.HELD : State.EXPIRED;
+        long expiryNanos = getExpiryNanos();
+        return (nowNanos < expiryNanos && expiryNanos - LeaseTiming.LEASE_NANOS >= endedNanos)
+                ? State.HELD
+                : State.EXPIRED;
+    }
+
+    /** Discards the renewals that were requested before {@code nowNanos}. */
+    void endLease(long nowNanos) {
+        endedNanos = nowNanos;
+        renewByMajority(nowNanos);
+    }
+
+    /** Returns the time of the last {@link #endLease}, or 0. */
+    long getEndedNanos() {
+        return endedNanos;
     }
 
     boolean isValid(long nowNanos) {

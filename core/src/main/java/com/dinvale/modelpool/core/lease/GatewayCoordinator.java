@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class GatewayCoordinator {
     private final ApprovalLease lease;
     private final QuotaManager quotas;
     private final WorkerAddressBook workers = new WorkerAddressBook();
+    private final Map<String, WorkerClock> workerClocks = new HashMap<>();
     private final Scheduler.Timer ticker;
 
     private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
@@ -133,6 +135,16 @@ public final class GatewayCoordinator {
     public boolean hasLease() {
         long nowNanos = clock.getNanos();
         return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
+    }
+
+    /** Returns the receiver of the worker's clock in each message of one link. {@code startNanos} is from its replica table. */
+    public LongConsumer createClockListener(String workerId, long startNanos) {
+        WorkerClock workerClock = workerClocks.compute(
+                workerId,
+                (_, known) -> (known != null && startNanos != 0 && known.processStartNanos == startNanos)
+                        ? known
+                        : new WorkerClock(startNanos));
+        return workerNanos -> workerClock.checkLease(lease, workerNanos, clock.getNanos());
     }
 
     /** Whether this process knows every fenced revision that it, or an earlier one with its id, has helped to fence. */
@@ -376,6 +388,7 @@ public final class GatewayCoordinator {
     private void applyDirectory(WorkerDirectory changes) {
         if (changes.getAddedCount() + changes.getRemovedWorkerIdsCount() > 0) {
             workers.applyChanges(changes);
+            changes.getRemovedWorkerIdsList().forEach(workerClocks::remove);
             host.onWorkerDirectory(changes);
         }
     }

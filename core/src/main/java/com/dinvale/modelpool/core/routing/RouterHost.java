@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.core.quota.TokenCallback;
+import java.util.function.LongConsumer;
 
 /** What a {@link Router} needs from the gateway around it. */
 public interface RouterHost<P> extends PayloadHost<P> {
@@ -25,6 +26,11 @@ public interface RouterHost<P> extends PayloadHost<P> {
     }
 
     default void onWorkerMessage() {}
+
+    /** Returns the receiver of the worker's clock in each message of a new link. It may end the lease. */
+    default LongConsumer createClockListener(String workerId, long startNanos) {
+        return _ -> {};
+    }
 
     /** A replica on {@code workerId} has just become suspect. */
     default void onWorkerSuspected(String workerId) {}

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. */
@@ -38,6 +39,7 @@ public final class WorkerConnection<P> {
     private List<LoadTracker> loadTrackers = List.of();
     private List<ReadyReplica> replicas = List.of();
     private @Nullable ReplicaTable table;
+    private LongConsumer clockListener = _ -> {};
 
     /** The connection is one of {@code connections} until it closes. {@code routes} is the router's live map. */
     WorkerConnection(
@@ -62,6 +64,11 @@ public final class WorkerConnection<P> {
         if (!connections.contains(this)) {
             return;
         }
+        if (table == null && message.hasReplicaTable()) {
+            clockListener =
+                    host.createClockListener(workerId, message.getReplicaTable().getStartNanos());
+        }
+        clockListener.accept(message.getClockNanos());
         host.onWorkerMessage();
         session.onMessage(message, payload);
         if (message.hasProbeReply()) {

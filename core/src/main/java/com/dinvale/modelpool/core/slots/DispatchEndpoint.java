@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The worker's end of the dispatch protocol. It runs only digests that the worker's own policy approves. */
 public final class DispatchEndpoint<P> {
     private final Scheduler scheduler;
+    private final long startNanos;
     private final SlotScheduler<P> slots;
     private final Payloads<P> payloads;
     private final Supplier<PolicySnapshot> policy;
@@ -50,6 +51,7 @@ public final class DispatchEndpoint<P> {
             Supplier<PolicySnapshot> policy,
             Consumer<PolicyExcerpt> policyRelay) {
         this.scheduler = scheduler;
+        startNanos = scheduler.getNanos();
         this.slots = slots;
         this.payloads = payloads;
         this.policy = policy;
@@ -242,7 +244,8 @@ public final class DispatchEndpoint<P> {
         }
 
         private void sendTable() {
-            sendMessage(WorkerMessage.newBuilder().setReplicaTable(table), null);
+            sendMessage(
+                    WorkerMessage.newBuilder().setReplicaTable(table.toBuilder().setStartNanos(startNanos)), null);
         }
 
         private void sendMessage(WorkerMessage.Builder message, @Nullable P payload) {

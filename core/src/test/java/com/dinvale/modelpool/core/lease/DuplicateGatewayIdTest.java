@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -80,6 +81,14 @@ class DuplicateGatewayIdTest implements PolicyLog {
         assertThat(fencedRevision)
                 .as("fenced beside a process that may still serve")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "fenced beside the original")
+    void blockLevelCloneOfTheDiskDoesNotCount() {
+        runProcess("first:1", 1, 2);
+
+        assertThat(fencedRevision).as("fenced beside the original").isZero();
     }
 
     @Override

@@ -185,6 +185,19 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
         assertThat(gateway.getPolicy().getPolicy()).isEqualTo(COMMON);
     }
 
+    @ParameterizedTest
+    @CsvSource({"7, 7, false", "7, 8, true", "0, 0, true"})
+    void onlyTheClockOfOneWorkerProcessIsComparedAcrossLinks(
+            long firstStartNanos, long secondStartNanos, boolean expectedLease) {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+        gateway.createClockListener("worker", firstStartNanos).accept(SECOND);
+
+        gateway.createClockListener("worker", secondStartNanos).accept(100 * SECOND);
+
+        assertThat(gateway.hasLease()).isEqualTo(expectedLease);
+    }
+
     @Test
     void revisionIsAppliedAtOnceAndConfirmedOnceItIsStored() {
         GatewayCoordinator gateway = startWithPolicy(COMMON);

@@ -1,0 +1,85 @@
+package com.dinvale.modelpool.simulator;
+
+import static com.dinvale.modelpool.simulator.Environment.MILLISECOND;
+import static com.dinvale.modelpool.simulator.Environment.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway's virtual machine is paused with all its clocks stopped. */
+class StoppedClockTest {
+    private final World world = new World(1, PlantedBug.NONE, null);
+    private GatewayNode gateway;
+
+    @BeforeEach
+    void startPool() {
+        world.addNodes(3, 5);
+        world.nodes.forEach(Node::startProcess);
+        world.log.startElections();
+        world.time.advanceBy(2 * SECOND);
+        Operator operator = new Operator(world);
+        operator.applyPool(operator.createPool());
+        world.time.advanceBy(15 * SECOND);
+        gateway = world.gateways.getFirst();
+        assertThat(countResults(50)).isEqualTo(50);
+    }
+
+    /** Sends one request every 20 ms. */
+    private long countResults(int requestCount) {
+        long earlierCount = world.checker.resultCount;
+        for (int index = 0; index < requestCount; index++) {
+            gateway.sendRequest(Operator.CRITICAL_MODEL);
+            world.time.advanceBy(20 * MILLISECOND);
+        }
+        world.time.advanceBy(Operator.CRITICAL_DEADLINE_NANOS);
+        return world.checker.resultCount - earlierCount;
+    }
+
+    private void stopClocks(List<? extends Node> nodes, long durationNanos) {
+        nodes.forEach(node -> node.setPaused(true));
+        world.time.advanceBy(durationNanos);
+        nodes.forEach(node -> Objects.requireNonNull(node.getProcess()).rewindClock(durationNanos));
+        nodes.forEach(node -> node.setPaused(false));
+    }
+
+    private void stopRenewals() {
+        world.controllers.forEach(Node::killProcess);
+        world.gateways.subList(1, 3).forEach(Node::killProcess);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 600})
+    void noResultFollowsTheTrueEndOfTheLease(int pauseSeconds) {
+        stopRenewals();
+        stopClocks(List.of(gateway), pauseSeconds * SECOND);
+        if (pauseSeconds == 2) {
+            assertThat(countResults(100)).isPositive();
+        }
+
+        assertThat(countResults(100)).isZero();
+    }
+
+    @Test
+    void gatewayServesAgainAfterOneRenewal() {
+        world.controllers.forEach(Node::killProcess);
+        stopClocks(List.of(gateway), 10 * SECOND);
+        countResults(25);
+
+        assertThat(countResults(500)).isEqualTo(500);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-duplicate-gateway-id.md", message = "results after the end of the lease")
+    void leaseEndsAlsoIfTheClocksOfTheWorkersStopToo() {
+        stopRenewals();
+        stopClocks(world.nodes.stream().filter(Node::isRunning).toList(), 10 * SECOND);
+
+        assertThat(countResults(100)).as("results after the end of the lease").isZero();
+    }
+}
