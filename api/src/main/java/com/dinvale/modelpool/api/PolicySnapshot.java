@@ -145,4 +145,9 @@ public final class PolicySnapshot {
     private boolean isForeign(Policy other) {
         return getRevision() != 0 && !other.getClusterId().equals(policy.getClusterId());
     }
+
+    /** Returns the update that only raises the revision. */
+    public PolicyUpdate createEmptyUpdate() {
+        return new PolicySnapshot(getPolicy().toBuilder().setRevision(getRevision() + 1).build()).createUpdate(this);
+    }
 }

@@ -196,7 +196,7 @@ final class Leader implements PolicyLog, LeaderHost {
         pinnedChecker.checkAssignment(
                 workerId,
                 assignment,
-                state.policy(),
+                state,
                 () -> core.getPlanner().createInspector().listWorkers());
         ControlLink.Session session = sessions.get(workerId);
         if (session != null) {
@@ -231,7 +231,12 @@ final class Leader implements PolicyLog, LeaderHost {
     }
 
     @Override
-    public RolloutLedger getRollouts() {
+    public void commitRevision() {
+        queueWrite(() -> StateCommand.newBuilder().setPolicyUpdate(state.policy().createEmptyUpdate()).build(), _ -> {});
+    }
+
+        @Override
+        public RolloutLedger getRollouts() {
         return state.rollouts();
     }
 

@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.simulator;
 
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -60,13 +62,14 @@ final class PinnedReplicaChecker {
     void checkAssignment(
             String workerId,
             Assignment assignment,
-            PolicySnapshot policy,
+            ReplicatedState state,
             Supplier<List<ClusterInspector.WorkerView>> workers) {
+        PolicySnapshot policy = state.policy();
         PendingChanges pending = getPendingChanges(workerId);
         pending.lastSequence = assignment.getSequence();
         for (DesiredReplica replica : assignment.getReplicasList()) {
             if (replica.getReplicaClass() != ReplicaClass.PINNED) {
-                checkUnpin(workerId, replica, policy, workers);
+                checkUnpin(workerId, replica, state, workers);
                 pending.unpinnedDigests.add(replica.getDigest());
             }
         }
@@ -92,20 +95,22 @@ final class PinnedReplicaChecker {
         }
     }
 
-    /** Only a critical reserve may take from another. With several digests, the replica may be a canary, which is no part of one. */
+    /** Only a critical reserve may take from another. With several digests or another memory, the replica may be a canary, which is no part of one. */
     private void checkUnpin(
             String workerId,
             DesiredReplica replica,
-            PolicySnapshot policy,
+            ReplicatedState state,
             Supplier<List<ClusterInspector.WorkerView>> workers) {
         String digest = replica.getDigest();
-        ModelPolicy model = policy.findModel(replica.getModel());
+        ModelPolicy model = state.policy().findModel(replica.getModel());
         if (model != null
                 && model.getApprovedCount() == 1
+                && RolloutRecords.listServing(state.rollouts().getRecord(model)).stream()
+                        .anyMatch(version -> version.getMemoryBytes() == replica.getMemoryBytes())
                 && isPinned(workerId, digest)
                 && countRemainingReplicas(model) <= model.getReserveReplicas()
                 && (model.getPriority() == Priority.CRITICAL
-                        || policy.getPolicy().getModelsList().stream()
+                        || state.policy().getPolicy().getModelsList().stream()
                                 .filter(other -> other.getPriority() == Priority.CRITICAL)
                                 .allMatch(other -> isReserveWhole(other, workers.get())))) {
             throw new ViolationException(

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.placement;
 
+import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -176,6 +177,13 @@ public final class PlacementService implements LeaderService {
                                             .containsAll(changes.getAddedList())
                             ? null
                             : StateCommand.newBuilder().setWorkerChanges(changes));
+        }
+
+        @Override
+        public void commitRevision() {
+            writer.commitChange(Author.SYSTEM, state -> StateCommand.newBuilder()
+                    .setPolicyUpdate(state.policy().createEmptyUpdate())
+                    .setHistory(Commands.createHistoryEntry(Author.SYSTEM, "supersede a later term that a worker has seen")));
         }
 
         @Override

@@ -39,6 +39,11 @@ public final class LeaderCore implements AutoCloseable {
     private final List<Scheduler.Timer> timers;
     private BlockedModels blockedModels = BlockedModels.getDefaultInstance();
     private boolean committing;
+    private boolean revisionRequested;
+
+    /** Workers would ignore an assignment that is planned meanwhile. */
+    private boolean revisionPending;
+
     private boolean closed;
 
     /** {@code knownWorkers} is the replicated worker directory. */
@@ -70,6 +75,7 @@ public final class LeaderCore implements AutoCloseable {
     /** Receives each committed policy, once it has been sent to the nodes. */
     public void applyPolicy(PolicySnapshot policy) {
         if (policy.getRevision() > initialRevision) {
+            revisionPending = false;
             // The loads of an acknowledged change must not wait for the worker directory.
             planner.setExpectedWorkerCount(0);
         }
@@ -114,6 +120,12 @@ public final class LeaderCore implements AutoCloseable {
         } else {
             planner.getWorkers().applyMessage(nodeId, message);
         }
+        if (!revisionRequested && planner.getWorkers().showsLaterTerm(message.getWorkerReport())) {
+            // A deposed leader cannot commit, so it stays behind.
+            revisionRequested = true;
+            revisionPending = true;
+            host.commitRevision();
+        }
         if (message.hasTracker()) {
             tracker.onRequest(nodeId, message.getTracker());
         }
@@ -135,6 +147,9 @@ public final class LeaderCore implements AutoCloseable {
     }
 
     private void runRound() {
+        if (revisionPending) {
+            return;
+        }
         planner.planRound();
         publishRoutings();
         commitProposals();
@@ -174,6 +189,9 @@ public final class LeaderCore implements AutoCloseable {
     }
 
     private void runMaintenance() {
+        if (revisionPending) {
+            host.commitRevision();
+        }
         planner.createInspector().listLostWorkers(LOST_WORKER_RETENTION_NANOS).forEach(this::removeWorker);
         if (blockedModels.getModelsCount() > 0) {
             publishBlockedModels();

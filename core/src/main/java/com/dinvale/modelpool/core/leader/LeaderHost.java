@@ -19,6 +19,9 @@ public interface LeaderHost {
     /** Writes {@code changes} of the worker directory to the replicated state. */
     void commitWorkerChanges(WorkerDirectory changes);
 
+    /** Commits a revision of the policy that changes nothing else. */
+    void commitRevision();
+
     /** Returns the committed records that belong to the policy that {@link LeaderCore} has last been given. */
     RolloutLedger getRollouts();
 

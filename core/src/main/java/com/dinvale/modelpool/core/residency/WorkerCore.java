@@ -49,6 +49,7 @@ public final class WorkerCore<P> {
     private PolicySnapshot policy = PolicySnapshot.NONE;
     private WorkerReport lastReport = WorkerReport.getDefaultInstance();
     private boolean hasLeader;
+    private long assignmentRevision;
     private long assignmentTerm;
     private long assignmentSequence;
 
@@ -141,11 +142,13 @@ public final class WorkerCore<P> {
     }
 
     public void applyAssignment(Assignment assignment) {
-        if (assignment.getTerm() > assignmentTerm
+        if (assignment.getPolicyRevision() > assignmentRevision
+                || assignment.getTerm() > assignmentTerm
                 || (assignment.getTerm() == assignmentTerm && assignment.getSequence() > assignmentSequence)) {
             if (assignment.hasPolicyExcerpt()) {
                 applyPolicyExcerpt(assignment.getPolicyExcerpt());
             }
+            assignmentRevision = Math.max(assignmentRevision, assignment.getPolicyRevision());
             assignmentTerm = assignment.getTerm();
             assignmentSequence = assignment.getSequence();
             assignment.getRoutingsList().forEach(routing -> routingsByModel.put(routing.getModel(), routing));

@@ -21,8 +21,10 @@ public record DigestHistory(List<String> earlierDigests, boolean undone) {
         String additionPrefix = "+ " + model.getName() + ": ";
         List<String> digests = new ArrayList<>();
         boolean undone = false;
+        boolean abbreviated = false;
         for (HistoryEntry entry : entries) {
             for (String line : entry.getChangesList()) {
+                abbreviated |= line.startsWith("... ");
                 if (line.startsWith(additionPrefix)) {
                     digests.clear();
                     undone = false;
@@ -36,8 +38,10 @@ public record DigestHistory(List<String> earlierDigests, boolean undone) {
         // The history is bounded, and a restore may lose it, so it may lack the last change.
         if (digests.isEmpty() || !digests.getLast().equals(model.getActiveDigest())) {
             List<String> approved = ModelSchema.listDigests(model);
-            if (approved.indexOf(model.getActiveDigest()) < approved.indexOf(model.getPreviousDigest())) {
-                // Approvals are appended, so the active digest is the older one.
+            if (!abbreviated
+                    && approved.indexOf(model.getActiveDigest()) < approved.indexOf(model.getPreviousDigest())) {
+                // Commands append approvals, so the active digest is the older one. A large pool file may have any
+                // order.
                 activateDigest(digests, model.getActiveDigest());
             }
             activateDigest(digests, model.getPreviousDigest());

@@ -253,6 +253,8 @@ final class Attempt<P> {
         }
         if (hasTimedOut(refused, nowNanos)) {
             route.statistics.recordTimeout(replica.version);
+        } else if (unproven && (running == null ? busy : 2 * refused.getRunNanos() < nowNanos - sentNanos)) {
+            route.statistics.recordStarvedAttempt(replica.version, running != null);
         }
         route.statistics.recordAttempt(AttemptEvent.REFUSED);
         endAttempt(

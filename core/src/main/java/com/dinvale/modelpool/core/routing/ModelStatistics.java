@@ -171,6 +171,13 @@ public final class ModelStatistics {
         unprovenAttempts.remove(attempt);
     }
 
+    /** {@code begun} says that {@link #startAttempt} has counted the attempt. */
+    void recordStarvedAttempt(ReplicaVersion version, boolean begun) {
+        DigestOutcomes.Builder outcomes = getOutcomes(version);
+        outcomes.setStarvedCount(outcomes.getStarvedCount() + 1)
+                .setAttemptCount(outcomes.getAttemptCount() + (begun ? 0 : 1));
+    }
+
     /** An unproven version has given a timely result, after another attempt had answered the request. */
     void recordUnusedResult(ReplicaVersion version) {
         DigestOutcomes.Builder outcomes = getOutcomes(version);

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerDemandTest {
     private final SimulatedPool pool = new SimulatedPool(1);
@@ -282,5 +284,22 @@ class PlannerDemandTest {
         }
         assertThat(readyNanos).hasSizeGreaterThanOrEqualTo(7);
         assertThat(pool.evictionCount).isLessThan(16);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bulkSurgeLeavesAStandardModelWithFewRequestsOneReplica(boolean surgeFirst) {
+        SimulatedPool small = new SimulatedPool(1);
+        small.addWorkers(4, SimulatedPool.createSpec(2, 1000, 1));
+        small.addModels(
+                small.createModel("standard", Priority.STANDARD, 100, 5, 0, 0),
+                small.createModel("bulk", Priority.BULK, 100, 200, 0, 0));
+
+        for (String name : surgeFirst ? List.of("bulk", "standard") : List.of("standard", "bulk")) {
+            small.ratesByModel.put(name, name.equals("bulk") ? 200.0 : 2.0);
+            small.advanceSeconds(20);
+        }
+
+        assertThat(small.listReady("standard")).hasSize(1);
     }
 }

@@ -246,9 +246,39 @@ class RepackingTest {
         ClusterInspector inspector = pool.planner.createInspector();
         assertThat(inspector.findUnplaceableReserve(List.of(bulk, critical)))
                 .contains("models[critical].reserve.replicas is 1");
-        assertThat(List.of(
-                        bulk.toBuilder().setReserveReplicas(1), bulk.toBuilder().setMemoryBytes(400 << 20)))
-                .allMatch(lowered -> inspector.findUnplaceableReserve(List.of(lowered.build(), critical)) == null);
+        assertThat(inspector.findUnplaceableReserve(
+                        List.of(bulk.toBuilder().setReserveReplicas(1).build(), critical)))
+                .isNull();
+        assertThat(inspector.findUnplaceableReserve(
+                        List.of(bulk.toBuilder().setMemoryBytes(400 << 20).build(), critical)))
+                .as("memory that a rollout has yet to free")
+                .contains("models[critical].reserve.replicas is 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void recentCrashChangesNoVerdictOnARaisedReserve(int replicaCount, boolean accepted) {
+        addGroup(
+                3,
+                SimulatedPool.createSpec(2, 1000, 3),
+                createModel("critical", 600, 1, 1),
+                createModel("bulk", 600, 1, 1));
+        for (int count = 0; count < 2; count++) {
+            pool.waitUntilSettled();
+            listPinnedHolders("critical").getFirst().crashReplicas();
+            pool.advanceSeconds(0.1);
+        }
+        List<ModelPolicy> models = pool.policy.getPolicy().getModelsList();
+
+        String refusal = pool.planner
+                .createInspector()
+                .findUnplaceableReserve(List.of(
+                        models.getFirst().toBuilder()
+                                .setReserveReplicas(replicaCount)
+                                .build(),
+                        models.getLast()));
+
+        assertThat(refusal == null).isEqualTo(accepted);
     }
 
     @ParameterizedTest

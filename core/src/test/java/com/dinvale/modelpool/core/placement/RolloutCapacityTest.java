@@ -2,8 +2,12 @@ package com.dinvale.modelpool.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -68,5 +72,81 @@ class RolloutCapacityTest {
         assertThat(pool.isReserveSatisfied("small") && pool.isReserveSatisfied("large"))
                 .as(pool.formatLayout())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Priority.class,
+            names = {"CRITICAL", "STANDARD"})
+    void canaryGivesWayToTheReserveOfAnotherModel(Priority priority) {
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 1024, 1));
+        pool.addModels(
+                pool.createModel("rolling", priority, 100, 30, 1, 1),
+                pool.createModel("other", priority, 100, 30, 1, 1));
+        pool.waitUntilSettled();
+        pool.hangingDigests.add("rolling.1");
+        pool.startRollout("rolling", "rolling.1");
+        pool.advanceSeconds(2);
+
+        pool.listHolders("other").getFirst().kill();
+        pool.advanceSeconds(5);
+
+        assertThat(List.of("rolling", "other")).allMatch(pool::isReserveSatisfied);
+    }
+
+    /** Returns the replies of a model whose requests cannot be repeated in time. */
+    private List<Reply> startModel(Priority priority) {
+        pool.addGateways(1);
+        pool.addWorkers(2, SimulatedPool.createSpec(3, 1024, 3));
+        pool.addModels(
+                pool.createModel("model", priority, 100, 300, 4, 2).setDeadlineNanos(500_000_000),
+                pool.createModel("surging", Priority.STANDARD, 100, 400, 1, 2).setDeadlineNanos(3_000_000_000L));
+        pool.waitUntilSettled();
+        List<Reply> replies = new ArrayList<>();
+        pool.scheduler.scheduleRepeating(
+                200_000_000, () -> pool.gateways.getFirst().sendRequest("model", replies::add));
+        return replies;
+    }
+
+    private Scheduler.Timer startSurge() {
+        return pool.scheduler.scheduleRepeating(
+                33_000_000, () -> pool.gateways.getFirst().sendRequest("surging", _ -> {}));
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Priority.class,
+            names = {"CRITICAL", "STANDARD", "BULK"})
+    void heldCanaryWithoutASlotLeavesItsShareToTheReserve(Priority priority) {
+        List<Reply> replies = startModel(priority);
+
+        pool.updateModel(
+                "model",
+                model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest("model.1"))
+                        .setCanaryDigest("model.1")
+                        .setCanaryPercent(30));
+        pool.advanceSeconds(10);
+        assertThat(replies).extracting(Reply::digest).contains("model.1");
+        startSurge();
+        pool.advanceSeconds(1);
+        replies.clear();
+        pool.advanceSeconds(40);
+
+        assertThat(replies.stream().filter(reply -> !reply.isSuccess()).count())
+                .as("failures of %d", replies.size())
+                .isZero();
+    }
+
+    @Test
+    void canaryWithoutASlotWaitsForTheEndOfTheSurge() {
+        startModel(Priority.BULK);
+        Scheduler.Timer surge = startSurge();
+
+        pool.startRollout("model", "model.1");
+        pool.advanceSeconds(40);
+        surge.cancel();
+        pool.advanceSeconds(40);
+
+        assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("complete");
     }
 }

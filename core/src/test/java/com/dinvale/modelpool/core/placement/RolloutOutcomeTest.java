@@ -288,4 +288,27 @@ class RolloutOutcomeTest {
 
         assertThat(fixture.getRollout().phase()).isEqualTo("halted");
     }
+
+    @Test
+    void canaryThatTheOnlyBusyGatewayCannotReachProvesNothing() {
+        fixture.startModel(3, 1, 1, 0);
+        pool.addGateways(1);
+        pool.scheduler.scheduleRepeating(
+                100_000_000, () -> pool.gateways.getFirst().sendRequest(MODEL, fixture.replies::add));
+        pool.addWorkers(4, SimulatedPool.createSpec(2, 1, 1));
+        pool.workersById.values().stream()
+                .limit(3)
+                .filter(worker -> worker.listReady(MODEL).isEmpty())
+                .forEach(worker -> {
+                    pool.gateways.getFirst().partitionedWorkers.add(worker.id);
+                    pool.restartWorker(worker, 0.1);
+                });
+        fixture.behaviorsByDigest.put("b", Behavior.FAILING);
+
+        fixture.startRollout("b");
+
+        assertThat(fixture.collectReplies(40).stream().map(Reply::status).distinct())
+                .containsOnly("OK");
+        assertThat(fixture.getRollout().reason()).contains("router-0 has requests, but no link");
+    }
 }

@@ -415,4 +415,33 @@ class RolloutRecordTest {
 
         assertOnlyResultsOf("b", 5);
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void rolloutDuringAnUndoDoesNotKeepTheUndoneDigestServing(int reserve) {
+        fixture.startModel(6, 3, reserve, 20);
+        finishRollout("b", "complete");
+        pool.hangingDigests.add("c");
+
+        fixture.undoRollout();
+        fixture.startRollout("c");
+        pool.advanceSeconds(10);
+
+        assertOnlyResultsOf(FIRST, 5);
+    }
+
+    @Test
+    void workersFollowALeaderWhoseDiskHasEveryChangeButAnEarlierTerm() {
+        pool.term = 5;
+        pool.replaceLeader(0.1);
+        fixture.startModel(2, 3, 2, 20);
+        pool.term = 1;
+        pool.replaceLeader(0.1);
+        pool.advanceSeconds(5);
+
+        fixture.findHolder(FIRST).crashReplicas();
+        pool.advanceSeconds(5);
+
+        assertThat(pool.isReserveSatisfied(RolloutFixture.MODEL)).isTrue();
+    }
 }

@@ -268,6 +268,11 @@ final class SimulatedPool {
         public void commitWorkerChanges(WorkerDirectory changes) {}
 
         @Override
+        public void commitRevision() {
+            scheduler.schedule(COMMIT_NANOS, () -> updatePolicy(_ -> {}));
+        }
+
+        @Override
         public RolloutLedger getRollouts() {
             return state.rollouts();
         }

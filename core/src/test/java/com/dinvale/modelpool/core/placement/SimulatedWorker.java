@@ -171,6 +171,7 @@ final class SimulatedWorker {
                 && core.listReplicas().stream()
                         .anyMatch(replica -> replica.getModel().equals(eviction.getModel())
                                 && replica.getDigest().equals(eviction.getDigest())
+                                && replica.getMemoryBytes() == eviction.getMemoryBytes()
                                 && replica.getReplicaClass() == ReplicaClass.PINNED)) {
             throw new AssertionError("the pinned replica of " + eviction.getModel() + " on " + id + " was displaced");
         }

@@ -5,8 +5,6 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
 import com.dinvale.modelpool.core.placement.state.ModelState;
 import com.dinvale.modelpool.core.placement.state.PendingCause;
-import com.dinvale.modelpool.core.placement.state.PlacementEvent;
-import com.dinvale.modelpool.core.placement.state.PlacementThresholds;
 import com.dinvale.modelpool.core.placement.state.Purpose;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,16 +35,12 @@ public final class ChangeCheck {
                     version.toBuilder()
                             .setMemoryBytes(Math.min(version.getMemoryBytes(), policy.getMemoryBytes()))
                             .build());
-            // The replicas of a model whose memory shrinks are placed anew.
-            if (version.getMemoryBytes() <= policy.getMemoryBytes()) {
-                reserves.put(policy.getName(), reserve);
-            }
+            // Placed replicas keep their size, because a rollout to less memory takes time, and may halt.
+            reserves.put(policy.getName(), reserve);
             boolean raised = exceedsReserve(
                     reserve, Reserve.of(model == null ? ModelPolicy.getDefaultInstance() : model.getPolicy(), version));
             anyRaised |= raised;
-            if (model == null
-                    || (!hasRecentFailure(state, model)
-                            && (raised || model.getPendingCause(Purpose.RESERVE) != PendingCause.NO_CAPACITY))) {
+            if (model == null || raised || model.getPendingCause(Purpose.RESERVE) != PendingCause.NO_CAPACITY) {
                 required.add(reserve);
             }
         }
@@ -59,7 +53,7 @@ public final class ChangeCheck {
         required.forEach(reserve -> layout.listBySlots(reserve).reversed().stream()
                 .skip(reserve.maxReplicas())
                 .forEach(entry -> layout.revokeSlots(entry, TrialLayout.UNPINNED, false)));
-        LayoutSearch.Failure failure = LayoutSearch.completeReserves(state, layout, required);
+        LayoutSearch.Failure failure = LayoutSearch.completeReserves(state, layout, required, LayoutSearch.Mode.CHECK);
         return failure == null || failure.exhausted()
                 ? null
                 : failure.formatMessage("beside the other reserves, the live workers");
@@ -70,11 +64,5 @@ public final class ChangeCheck {
                 || next.slots() > previous.slots()
                 || (next.replicaCount() > 0 && next.maxReplicas() < previous.maxReplicas())
                 || (next.critical() && !previous.critical());
-    }
-
-    /** The search avoids workers on which loads have failed, but a failure must not refuse the change that repairs it. */
-    private static boolean hasRecentFailure(ClusterState state, ModelState model) {
-        PlacementEvent failure = model.findLastFailure();
-        return failure != null && state.getNanos() - failure.nanos() <= PlacementThresholds.LOADS.failureExpiryNanos();
     }
 }

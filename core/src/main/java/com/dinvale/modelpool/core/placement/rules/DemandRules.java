@@ -135,7 +135,9 @@ public final class DemandRules {
             return WorkerSearch.clearPendingCause(model, Purpose.ROLLOUT);
         }
         WorkerSearch search = new WorkerSearch(
-                state, new ReplicaRequest(model, rollout.getVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT), 1);
+                state,
+                new ReplicaRequest(model, rollout.getTargetVersion(), ReplicaClass.ELASTIC, 0, Purpose.ROLLOUT),
+                1);
         return search.finishSearch(search.placeReplicas(new Shortfall(1, 0), 1).isCovered());
     }
 

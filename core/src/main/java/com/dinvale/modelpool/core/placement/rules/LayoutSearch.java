@@ -46,6 +46,8 @@ final class LayoutSearch {
     enum Mode {
         /** A replica that moves may be split into several. */
         REPAIR,
+        /** As {@link #REPAIR}, but as if no load had failed. */
+        CHECK,
         /** Non-critical reserves give way without a replacement. */
         PREEMPT,
         /** No model ends with more replicas than it has. */
@@ -152,8 +154,13 @@ final class LayoutSearch {
 
     /** Completes all of {@code reserves} and returns null, or changes nothing. */
     static @Nullable Failure completeReserves(ClusterState state, TrialLayout layout, List<Reserve> reserves) {
+        return completeReserves(state, layout, reserves, Mode.REPAIR);
+    }
+
+    static @Nullable Failure completeReserves(
+            ClusterState state, TrialLayout layout, List<Reserve> reserves, Mode mode) {
         int stepCount = layout.getSteps().size();
-        LayoutSearch search = new LayoutSearch(state, layout, Mode.REPAIR);
+        LayoutSearch search = new LayoutSearch(state, layout, mode);
         List<Reserve> incomplete = reserves.stream()
                 .filter(reserve -> !layout.computeShortfall(reserve).isCovered())
                 .toList();
@@ -162,7 +169,7 @@ final class LayoutSearch {
             Shortfall shortfall = layout.computeShortfall(reserve);
             if (!shortfall.isCovered()) {
                 layout.rollBack(stepCount);
-                LayoutSearch joint = new LayoutSearch(state, layout, Mode.REPAIR);
+                LayoutSearch joint = new LayoutSearch(state, layout, mode);
                 return joint.deepenSearch(depth -> joint.reachAll(incomplete, depth))
                         ? null
                         : new Failure(reserve, shortfall, search.remainingVisitCount <= 0);
@@ -328,7 +335,7 @@ final class LayoutSearch {
     }
 
     private boolean isPreemptible(Entry entry) {
-        return mode == Mode.PREEMPT && !entry.reserve.critical();
+        return entry.expendable ? mode != Mode.COMPACT : mode == Mode.PREEMPT && !entry.reserve.critical();
     }
 
     private @Nullable Growth findGrowth(Goal goal, Shortfall missing, Node node) {
@@ -388,8 +395,9 @@ final class LayoutSearch {
             boolean found = isPreemptible(entry)
                     ? (slots > SLOT_TOLERANCE
                                     && tryChange(
-                                            () -> layout.revokeSlots(entry, entry.slots - slots, true), afterSlots))
-                            || tryChange(() -> layout.revokeSlots(entry, UNPINNED, true), afterReplica)
+                                            () -> layout.revokeSlots(entry, entry.slots - slots, !entry.expendable),
+                                            afterSlots))
+                            || tryChange(() -> layout.revokeSlots(entry, UNPINNED, !entry.expendable), afterReplica)
                     : (slots > SLOT_TOLERANCE && moveSlots(entry, slots, growth.goal(), depth, afterSlots))
                             || releaseEntry(
                                     entry,

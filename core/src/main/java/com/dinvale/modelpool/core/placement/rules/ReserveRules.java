@@ -247,7 +247,7 @@ public final class ReserveRules {
         }
         Rollout rollout = model.getRollout();
         int batchCount = (int) Math.ceil(ROLLOUT.batchShare() * model.getReserveReplicas() - SLOT_TOLERANCE);
-        int count = (rollout.getPhase() == Rollout.Phase.CANARY
+        int count = (rollout.isOnTrial() && rollout.getPhase() == Rollout.Phase.CANARY
                         ? model.getCanaryCount()
                         : Math.min(batchCount, rollout.isOnTrial() ? 0 : outdatedCount))
                 - pendingCount;

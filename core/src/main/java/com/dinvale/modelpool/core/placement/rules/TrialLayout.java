@@ -45,6 +45,9 @@ final class TrialLayout {
         /** False for one that takes capacity but is no part of the reserve, such as a canary. */
         final boolean counted;
 
+        /** Its version is not in service, so it gives way to any reserve. */
+        boolean expendable;
+
         double slots = UNPINNED;
 
         Entry(Node node, Reserve reserve, ReplicaVersion version, boolean counted) {
@@ -143,6 +146,7 @@ final class TrialLayout {
                                 replica.isInService()
                                         && !state.mustMigrate(replica)
                                         && node.findEntry(reserve) == null);
+                        entry.expendable = !replica.isInService();
                         writeSlots(entry, replica.getReservedSlots());
                         if (entry.counted && replica.getSentSlots() < entry.slots) {
                             sentSlotsByEntry.put(entry, replica.getSentSlots());

@@ -95,7 +95,7 @@ final class VictimSelector {
             } else {
                 selected.add(replica);
                 cost += victim.cost();
-                pressure += replica.isStandby() || hasSameName(replica)
+                pressure += replica.isStandby() || hasSameName(replica) || yieldsToFirstReplica(replica)
                         ? 0
                         : computePressureAfterEviction(replica.getModel());
             }
@@ -106,6 +106,15 @@ final class VictimSelector {
                 || model.computePressure(model.getSlots().getBusySlots(), suppliedSlots)
                         > RESIDENCY.hysteresis() * pressure;
         return justified ? new Selection(selected, cost) : null;
+    }
+
+    /** However few slots a model needs, its first replica comes before a further one of a lower priority. */
+    private boolean yieldsToFirstReplica(Replica victim) {
+        return !request.isCanary()
+                && countReplicas(request.model()) == 0
+                && evictionCounts.isEmpty()
+                && countReplicas(victim.getModel()) > 1
+                && victim.getModel().getPriorityRank() < request.model().getPriorityRank();
     }
 
     private double computePressureAfterEviction(ModelState model) {
@@ -158,6 +167,9 @@ final class VictimSelector {
                 || request.isPinned()
                 || (replica.isReady()
                         && !replica.isOnTrial()
+                        && (model.getPriorityRank() <= request.model().getPriorityRank()
+                                || model.isHeldCanary()
+                                || countReplicas(model) > 1)
                         && nowNanos - replica.getReadyNanos()
                                 >= Math.max(
                                         RESIDENCY.minResidencyNanos(),

@@ -6,12 +6,14 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Assignment;
 import com.dinvale.modelpool.api.proto.Eviction;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.api.proto.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +26,22 @@ final class AssignmentQueue {
     private record Changes(Set<Replica> replicas, Assignment.Builder assignment) {}
 
     private final long term;
+    private final LongSupplier policyRevision;
     private final BiConsumer<String, Assignment> output;
     private final SequencedMap<WorkerState, Changes> changesByWorker = new LinkedHashMap<>();
     private final SequencedSet<WorkerState> urgentWorkers = new LinkedHashSet<>();
     private long lastSequence;
 
-    AssignmentQueue(long term, BiConsumer<String, Assignment> output) {
+    AssignmentQueue(long term, LongSupplier policyRevision, BiConsumer<String, Assignment> output) {
+        this.policyRevision = policyRevision;
         this.term = term;
         this.output = output;
+    }
+
+    /** Returns whether the worker would take this leader's next assignment for an outdated one. */
+    boolean isBehind(WorkerReport report) {
+        return report.getAssignmentTerm() > term
+                || (report.getAssignmentTerm() == term && report.getAssignmentSequence() > lastSequence);
     }
 
     boolean isEmpty() {
@@ -88,7 +98,10 @@ final class AssignmentQueue {
         Changes changes = takeChanges(worker);
         if (changes != null) {
             worker.recordAssignment(++lastSequence);
-            Assignment.Builder assignment = changes.assignment().setTerm(term).setSequence(lastSequence);
+            Assignment.Builder assignment = changes.assignment()
+                    .setTerm(term)
+                    .setSequence(lastSequence)
+                    .setPolicyRevision(policyRevision.getAsLong());
             changes.replicas().forEach(replica -> assignment.addReplicas(replica.takeDesired()));
             changes.replicas().stream()
                     .flatMap(replica -> Stream.ofNullable(replica.getModel().findRelayedRouting()))

@@ -26,6 +26,7 @@ final class Evaluation {
     private int replicaFailureCount;
     private String lastFailureMessage = "";
     private long attemptCount;
+    private long starvedCount;
     private long resultCount;
     private long errorCount;
     private long firstErrorNanos;
@@ -66,6 +67,7 @@ final class Evaluation {
 
     void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
         attemptCount += outcomes.getAttemptCount();
+        starvedCount += outcomes.getStarvedCount();
         resultCount += outcomes.getResultCount();
         firstErrorNanos = errorCount == 0 ? nowNanos : firstErrorNanos;
         errorCount += countErrors(outcomes);
@@ -123,7 +125,9 @@ final class Evaluation {
         if (resultCount == 0 && (resultRequired || unansweredCount > 0)) {
             restartVerdict();
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
-            return expired && computeErrorEvidence(unansweredCount, baseline) >= ROLLOUT.errorEvidence()
+            // Nor is a lack of slots, unless the version's own blocked attempts may hold them.
+            long failedCount = unansweredCount - (errorCount == 0 ? starvedCount : 0);
+            return expired && computeErrorEvidence(failedCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(Verdict.Kind.PENDING, name + " has had requests, and has yet to give a result");
         }

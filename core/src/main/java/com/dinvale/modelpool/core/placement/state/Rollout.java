@@ -50,7 +50,7 @@ public final class Rollout {
      * @param loading pinned replicas of the new version are not ready yet
      * @param idle the model gets no requests
      * @param unloadable the version that should serve has no ready replica, and cannot get one
-     * @param unreported a gateway may be serving without reporting its outcomes to this leader
+     * @param missingEvidence why the leader may not learn how the version handles the requests; empty if it does
      */
     record Observation(
             Map<ReplicaVersion, Integer> readyCounts,
@@ -58,7 +58,7 @@ public final class Rollout {
             boolean loading,
             boolean idle,
             boolean unloadable,
-            boolean unreported) {}
+            String missingEvidence) {}
 
     private final ReplicaVersion version;
     private final VersionHistory history;
@@ -116,7 +116,7 @@ public final class Rollout {
 
     /** Returns the version that every replica should end up with; its digest is empty if there is none. */
     public ReplicaVersion getTargetVersion() {
-        return getPhase() != Phase.HALTED
+        return getPhase() != Phase.HALTED && !isRestoringFallback()
                 ? version
                 : held ? NO_VERSION : history.getRecord().getFallback();
     }
@@ -148,7 +148,18 @@ public final class Rollout {
     public boolean isOnTrial() {
         return !held
                 && RolloutRecords.isOnTrial(history.getRecord())
-                && history.getRecord().getUnverifiedCount() != 1;
+                && history.getRecord().getUnverifiedCount() != 1
+                && !isRestoringFallback();
+    }
+
+    /** Returns whether the trial waits until the proven version has replaced one that was undone or superseded. */
+    private boolean isRestoringFallback() {
+        RolloutRecord record = history.getRecord();
+        return !held
+                && record.getActive().getStage() == Stage.UNCHECKED
+                && history.getServingVersions().size() > 1
+                && !fallbackFailed
+                && record.getFallback().getMemoryBytes() <= version.getMemoryBytes();
     }
 
     /** Returns whether earlier versions load in turn, and serve nothing, to show which of them is proven. */
@@ -203,7 +214,7 @@ public final class Rollout {
         if (!held && !record.hasFallback()) {
             return ready ? recordProven(next, policy, finished ? Stage.COMPLETE : stage) : next.build();
         }
-        if (stage == Stage.HALTED) {
+        if (stage == Stage.HALTED || isRestoringFallback()) {
             return next.build();
         }
         String failure = evaluation.findFailure(history.computeBaselineErrorRatio(nowNanos), nowNanos);
@@ -218,7 +229,8 @@ public final class Rollout {
             getProgress(next).setStage(Stage.TRIAL);
         }
         // The other gateways' requests may be evidence enough.
-        boolean uninformed = replicas.unreported() && evaluation.countRequests() < ROLLOUT.sufficientRequestCount();
+        boolean uninformed =
+                !replicas.missingEvidence().isEmpty() && evaluation.countRequests() < ROLLOUT.sufficientRequestCount();
         boolean soaking = !held && !uninformed && (stage == Stage.TRIAL ? ready : stage == Stage.ROLLING && finished);
         if (!soaking || stage != soakStage) {
             soakStage = stage;
@@ -227,7 +239,7 @@ public final class Rollout {
         }
         getProgress(next)
                 .setResultRequired(evaluation.isResultRequired(getProgress().getResultRequired()));
-        waitReason = uninformed ? "a gateway does not report to the leader; see 'modelpool gateways'" : "";
+        waitReason = uninformed ? replicas.missingEvidence() : "";
         return soaking ? proposeNextStage(next, replicas, policy, nowNanos) : next.build();
     }
 

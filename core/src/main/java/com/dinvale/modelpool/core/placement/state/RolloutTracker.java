@@ -196,7 +196,24 @@ public final class RolloutTracker {
                 loading,
                 !model.getDemand().wasRequestedWithin(PlacementThresholds.ROLLOUT.maxSoakNanos(), nowNanos),
                 unloadable,
-                unreported);
+                unreported
+                        ? "a gateway does not report to the leader; see 'modelpool gateways'"
+                        : describeMissingLink(model));
+    }
+
+    /** Names a gateway whose requests cannot reach the new version; empty if there is none. */
+    private String describeMissingLink(ModelState model) {
+        List<Replica> ready = state.selectReplicas(model, replica -> replica.isReady() && !replica.isOutdated());
+        return ready.stream()
+                .limit(1)
+                .flatMap(replica -> replica.getWorker().getCutOffGateways().stream())
+                .filter(id -> model.getDemand().isRequestedAt(id, state.getNanos())
+                        && !state.isGatewayIsolated(id)
+                        && ready.stream()
+                                .noneMatch(replica -> replica.getWorker().isReachableFrom(id)))
+                .map(id -> id + " has requests, but no link to a worker with the new version")
+                .findFirst()
+                .orElse("");
     }
 
     private void logPhase(ModelState model) {

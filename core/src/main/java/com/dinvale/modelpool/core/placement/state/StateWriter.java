@@ -26,7 +26,7 @@ public final class StateWriter {
     public StateWriter(ClusterState state, EventLog events, long term, BiConsumer<String, Assignment> output) {
         this.state = state;
         this.events = events;
-        assignments = new AssignmentQueue(term, output);
+        assignments = new AssignmentQueue(term, () -> state.getPolicy().getRevision(), output);
     }
 
     AssignmentQueue getAssignments() {

@@ -54,6 +54,11 @@ public final class WorkerTracker {
         return livenessClock.getNanos() - lastJoinNanos < LIVENESS.joinGapNanos();
     }
 
+    /** Returns whether the report shows a later term: this leader is deposed, or the controllers have old disks. */
+    public boolean showsLaterTerm(WorkerReport report) {
+        return assignments.isBehind(report);
+    }
+
     private @Nullable WorkerState findWorker(String id) {
         Occupancy occupancy = state.findOccupancy(id);
         return occupancy == null ? null : occupancy.getWorker();

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.routing.selection;
 
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
+import com.dinvale.modelpool.api.proto.DispatchMode;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.core.routing.state.ModelContext;
 import com.dinvale.modelpool.core.routing.state.VersionRoles;
@@ -280,11 +281,29 @@ public final class ReplicaSelector {
         }
         for (Group group : groups.values()) {
             if (group.role == criteria.share && matchesDigest(group, criteria.digest)) {
-                // A request that would wait for longer than one other goes to the serving versions instead.
-                return limitQueuePosition(group.strategy.selectTarget(criteria, nowNanos), 1);
+                return selectForShare(group, criteria, nowNanos);
             }
         }
         return null;
+    }
+
+    /** A canary may have no reserved slot, so it gets a request only while that could still be repeated on one. */
+    private @Nullable Target selectForShare(Group group, ReplicaCriteria criteria, long nowNanos) {
+        // A request that would wait for longer than one other goes to the serving versions instead.
+        Target target = limitQueuePosition(group.strategy.selectTarget(criteria, nowNanos), 1);
+        if (target == null || criteria.getRefusalCount() > THRESHOLDS.maxStandardRefusals()) {
+            return null;
+        }
+        long slackNanos = model.getPolicy().getDeadlineNanos() / 2 - model.serviceTime.getMeanNanos();
+        long maxWaitNanos =
+                target.mode() == DispatchMode.QUEUE ? slackNanos : Math.min(slackNanos, target.maxWaitNanos());
+        return new Target(
+                target.replica(),
+                DispatchMode.START_ANY,
+                target.queuePosition(),
+                target.waitNanos(),
+                maxWaitNanos,
+                target.slotIndex());
     }
 
     private static @Nullable Target limitQueuePosition(@Nullable Target target, int maxPosition) {
