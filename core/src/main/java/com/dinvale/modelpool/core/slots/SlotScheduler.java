@@ -190,11 +190,8 @@ public final class SlotScheduler<P> {
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
         Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
-        if (attempt.dispatch.getMaxWaitNanos() < 0
-                && slot != null
-                && slot.occupant != null
-                && slot.occupant.replica().priority == replica.priority) {
-            // The two would take turns, for which the attempt has no time.
+        if (attempt.dispatch.getMaxWaitNanos() < 0 && slot != null && slot.occupant != null) {
+            // The two may have to take turns, for which the attempt has no time.
             slot = null;
         }
         // A slot can have become available since then, by the clock alone. It belongs to the waiting attempts too.
