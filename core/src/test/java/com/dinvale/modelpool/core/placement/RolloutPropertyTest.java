@@ -41,7 +41,7 @@ class RolloutPropertyTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.concat(LongStream.of(502), LongStream.range(0, Long.getLong("rollout.seeds", 60)));
+        return LongStream.concat(LongStream.of(143, 333, 502), LongStream.range(0, Long.getLong("rollout.seeds", 60)));
     }
 
     @ParameterizedTest
