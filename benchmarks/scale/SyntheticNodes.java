@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
+import com.dinvale.modelpool.api.proto.LinkedWorker;
 import com.dinvale.modelpool.api.proto.ModelDemand;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelSignature;
@@ -27,6 +28,7 @@ import com.dinvale.modelpool.transport.link.LeaderLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +38,8 @@ import java.util.stream.Stream;
 
 /**
  * Loads real controllers with the TLS links of many workers and gateways. A worker is a production {@link WorkerCore}
- * whose loads and fetches are timers; a gateway renews its lease and reports Poisson demand. No request is served.
+ * whose loads and fetches are timers; a gateway renews its lease, reports Poisson demand, and lists the workers of its
+ * own process as linked. No request is served.
  *
  * <p>Arguments: a directory with the credentials in worker/ and gateway/; the controllers' link addresses; a file with
  * one "model requests-per-second service-milliseconds" per line; a prefix for the ids; the numbers of workers and of
@@ -51,6 +54,9 @@ public final class SyntheticNodes {
     private static final AtomicInteger LOST_SESSION_COUNT = new AtomicInteger();
     private static final AtomicInteger CHANGE_COUNT = new AtomicInteger();
     private static final AtomicInteger FETCH_COUNT = new AtomicInteger();
+
+    /** Confined to the loop. */
+    private static final List<Worker> WORKERS = new ArrayList<>();
 
     private record Traffic(String model, double rate, double serviceMillis) {}
 
@@ -70,7 +76,7 @@ public final class SyntheticNodes {
         for (int index = 0; index < Integer.parseInt(arguments[4]); index++) {
             String id = prefix + "-worker-" + index;
             String machineId = prefix + "-" + index / WORKERS_PER_MACHINE;
-            loop.execute(() -> new Worker(id, machineId, workerTransport, controllers));
+            loop.execute(() -> WORKERS.add(new Worker(id, machineId, workerTransport, controllers)));
             // Spreads the heartbeats, as those of separate processes are.
             Thread.sleep(5);
         }
@@ -86,6 +92,12 @@ public final class SyntheticNodes {
         }
     }
 
+    /** Returns a loopback address, so that nothing is dialled or resolved on another machine. */
+    private static String createHost(String id) {
+        int hash = id.hashCode();
+        return "127.%d.%d.%d".formatted(hash >> 16 & 255, hash >> 8 & 255, hash & 255);
+    }
+
     private static final class Worker implements LeaderLink.Listener, ReplicaHost<String>, Payloads<String> {
         private final NodeLoop loop;
         private final NodeHello hello;
@@ -96,8 +108,8 @@ public final class SyntheticNodes {
         Worker(String id, String machineId, Transport transport, List<Address> controllers) {
             loop = transport.getLoop();
             WorkerSpec spec = WorkerSpec.newBuilder()
-                    .setLinkAddress(id + ".invalid:1")
-                    .setArtifactAddress(id + ".invalid:2")
+                    .setLinkAddress(createHost(id) + ":1")
+                    .setArtifactAddress(createHost(id) + ":2")
                     .setSlotCount(2)
                     .setMemoryBytes(3L << 30)
                     .setMaxModels(3)
@@ -113,6 +125,17 @@ public final class SyntheticNodes {
                     .build();
             link = new LeaderLink(transport, controllers, this);
             core = new WorkerCore<>(id, spec, loop, this, this, this::sendReport);
+        }
+
+        LinkedWorker describeReplicas() {
+            LinkedWorker.Builder linked = LinkedWorker.newBuilder()
+                    .setWorkerId(hello.getNodeId())
+                    .setSlotCount(hello.getWorker().getSlotCount());
+            core.listReplicas().forEach(replica -> linked.addReplicasBuilder()
+                    .setModel(replica.getModel())
+                    .setPinned(replica.getReplicaClass() == ReplicaClass.PINNED)
+                    .setReservedSlots(replica.getExclusiveSlots() + replica.getReservedShare()));
+            return linked.build();
         }
 
         private boolean sendReport(WorkerReport report) {
@@ -229,7 +252,7 @@ public final class SyntheticNodes {
             hello = NodeHello.newBuilder()
                     .setNodeId(id)
                     .setIncarnation(ThreadLocalRandom.current().nextLong())
-                    .setGateway(GatewaySpec.newBuilder().setLinkAddress(id + ".invalid:1"))
+                    .setGateway(GatewaySpec.newBuilder().setLinkAddress(createHost(id) + ":1"))
                     .build();
             link = new LeaderLink(transport, controllers, this);
             transport.getLoop().scheduleRepeating(REPORT_NANOS, () -> reportDemand(traffic));
@@ -287,6 +310,10 @@ public final class SyntheticNodes {
         public void onLeaderMessage(ControllerMessage message) {
             if (message.hasPolicyUpdate()) {
                 policy = policy.applyUpdate(message.getPolicyUpdate());
+            } else if (message.getModelRoutings().getLinkedWorkersRequested()) {
+                DemandReport.Builder report = DemandReport.newBuilder();
+                WORKERS.forEach(worker -> report.addLinkedWorkers(worker.describeReplicas()));
+                link.send(NodeMessage.newBuilder().setDemandReport(report));
             }
         }
     }

@@ -148,6 +148,8 @@ public final class PolicySnapshot {
 
     /** Returns the update that only raises the revision. */
     public PolicyUpdate createEmptyUpdate() {
-        return new PolicySnapshot(getPolicy().toBuilder().setRevision(getRevision() + 1).build()).createUpdate(this);
+        return new PolicySnapshot(
+                        getPolicy().toBuilder().setRevision(getRevision() + 1).build())
+                .createUpdate(this);
     }
 }

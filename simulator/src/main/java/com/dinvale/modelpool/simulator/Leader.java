@@ -232,11 +232,15 @@ final class Leader implements PolicyLog, LeaderHost {
 
     @Override
     public void commitRevision() {
-        queueWrite(() -> StateCommand.newBuilder().setPolicyUpdate(state.policy().createEmptyUpdate()).build(), _ -> {});
+        queueWrite(
+                () -> StateCommand.newBuilder()
+                        .setPolicyUpdate(state.policy().createEmptyUpdate())
+                        .build(),
+                _ -> {});
     }
 
-        @Override
-        public RolloutLedger getRollouts() {
+    @Override
+    public RolloutLedger getRollouts() {
         return state.rollouts();
     }
 

@@ -1,7 +1,5 @@
 package com.dinvale.modelpool.simulator;
 
-import com.dinvale.modelpool.core.rollout.RolloutRecords;
-import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.*;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -14,6 +12,8 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.core.placement.ClusterInspector;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.*;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package com.dinvale.modelpool.controller.placement;
 
-import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.Assignment;
@@ -11,6 +10,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.controller.admin.AdminRoutes;
+import com.dinvale.modelpool.controller.admin.Commands;
 import com.dinvale.modelpool.controller.admin.StateWriter;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.controller.service.LeaderService;
@@ -181,9 +181,12 @@ public final class PlacementService implements LeaderService {
 
         @Override
         public void commitRevision() {
-            writer.commitChange(Author.SYSTEM, state -> StateCommand.newBuilder()
-                    .setPolicyUpdate(state.policy().createEmptyUpdate())
-                    .setHistory(Commands.createHistoryEntry(Author.SYSTEM, "supersede a later term that a worker has seen")));
+            writer.commitChange(
+                    Author.SYSTEM,
+                    state -> StateCommand.newBuilder()
+                            .setPolicyUpdate(state.policy().createEmptyUpdate())
+                            .setHistory(Commands.createHistoryEntry(
+                                    Author.SYSTEM, "supersede a later term that a worker has seen")));
         }
 
         @Override
