@@ -6,6 +6,10 @@
 
 **Fix.** New gateways are then added without a vote or a share. They serve on the leader's lease and borrow quota, and get both with the next ordinary change. Adding them as voters is unsafe: the sets in between have majorities that no fence covers. The simulator found a mistake in the first version, in 3 of 1,500 seeds: a set without any voter had an empty blocking set.
 
-**Still open.** Changes get 503 until the removals are forced, and the missing gateways keep their quota shares: without a survivor, non-critical requests get 429. The missing majority may be serving behind a partition, as P7 requires, and an acknowledgement would then break P5. The leader cannot tell the two apart, so no fix keeps both promises.
+**Still open.** Changes get 503 until the removals are forced, and the missing gateways keep their quota shares: without a survivor, non-critical requests get 429. Changes also get 503 while the disks of more than half of the gateways hang or are read-only.
 
-**Tests.** `GatewayMembershipTest.newGatewaysServeAfterMostOthersHaveCrashed`; `changeIsAcknowledgedAfterMostGatewaysHaveCrashed` is expected to fail.
+**No fix is possible.** In one execution two of three gateways and a worker have crashed; in another they run behind a partition. The leader receives the same messages in both. In the second, those gateways receive the same messages as when the controllers are down, so P7 makes them serve for good. An acknowledgement at any time would break P5 there, and giving their shares away would break P3. A gateway whose disk takes no write would return from a restart with an older policy that it takes for its newest, so it can no more witness a revocation than a crashed one.
+
+If the leader reaches every worker, the missing gateways could get no result. Using that would need a worker's confirmation in each lease, so that they answer no 401 or 404 either, and a fence over every worker that they have ever known. It was not built: one worker that has left for good disables it.
+
+**Tests.** `GatewayMembershipTest.newGatewaysServeAfterMostOthersHaveCrashed`; `changeIsAcknowledgedAfterMostGatewaysHaveCrashed` and `changeIsAcknowledgedWhileMostDisksOfGatewaysStall` are expected to fail.

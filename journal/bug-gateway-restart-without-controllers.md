@@ -8,6 +8,8 @@
 
 **Cost.** A block-level snapshot of a disk cannot be recognized. Because every voter must answer, that does harm only if half of them have one, the others have missed a revocation, and no controller is reachable.
 
-**Still open.** If all gateways restart, the only one included, they wait for a controller. They cannot tell this from having been removed by force and replaced, after which they would serve revoked keys for good (`gatewaysThatWereAllRemovedByForceDoNotResume`). A removed gateway waits too, because no fence waits for it. Safety was chosen.
+**Still open.** If all gateways restart, the only one included, they wait for a controller. So does a removed gateway, because no fence waits for it.
+
+**No fix is possible.** In one execution the controllers stop, and all gateways restart with their disks. In another, the gateways and their workers are cut off; the gateways stop, an operator forces their removal, a revocation is acknowledged, and they restart. Their disks and all their messages, the workers' included, are the same in both. Serving in the first means serving the revoked key for good in the second (`gatewaysThatWereAllRemovedByForceDoNotResume`). The second could only be excluded by making every forced removal wait until the dead machines' disks are erased. Safety was chosen.
 
 **Tests.** `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` is expected to fail.

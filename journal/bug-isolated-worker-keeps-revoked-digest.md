@@ -4,6 +4,6 @@
 
 **Cause.** Only gateways hold a lease.
 
-**Not fixed.** No message can tell that worker. A lease for workers would make every revocation wait 4 s whenever one of thousands is down, and a partition would unload reserves that are needed as soon as it ends. It would change no reply.
+**No fix is possible.** That worker receives the same messages, none, whether or not a digest was revoked. So it could only drop every replica after some time of isolation. Every reserve that it held would then be missing after each such partition, for the time of a load, or until a controller returns. Keeping the replica changes no reply: the worker gets no request, and after the partition no gateway with a lease dispatches to that digest.
 
 **Test.** `GatewayPoolTest.isolatedWorkerDropsARevokedDigest`, which is expected to fail.

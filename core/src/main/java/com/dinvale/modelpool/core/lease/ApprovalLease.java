@@ -69,15 +69,15 @@ final class ApprovalLease {
             return State.UNREGISTERED;
         }
         long expiryNanos = getExpiryNanos();
-        return (nowNanos < expiryNanos && expiryNanos - LeaseTiming.LEASE_NANOS >= endedNanos)
+        return (nowNanos < expiryNanos && expiryNanos - LeaseTiming.LEASE_NANOS > endedNanos)
                 ? State.HELD
                 : State.EXPIRED;
     }
 
-    /** Discards the renewals that were requested before {@code nowNanos}. */
+    /** Discards the renewals that were requested until {@code nowNanos}. The only voter renews its lease at once. */
     void endLease(long nowNanos) {
         endedNanos = nowNanos;
-        renewByMajority(nowNanos);
+        renewByMajority(nowNanos + 1);
     }
 
     /** Returns the time of the last {@link #endLease}, or 0. */
