@@ -5,8 +5,12 @@
 **How it showed:** In seeds 389, 698, 831 and 2,169 of 2,500, a layout of a nearly full pool of 3 or 4 workers could be
 reached, and the planner did not find it.
 
-**Cause:** `LayoutSearch` stops at three moves in a chain, and moves no model twice within one.
+**Cause:** `LayoutSearch` stopped at three moves in a chain, and moved no model twice within one.
 
-**Fix:** Open. The problem contains bin packing, so a search of bounded time misses some layouts. Adding a worker helps.
+**Fix:** In part. When no chain helps, the rest of the search's visits go to every sequence of up to four other moves before the chains. That finds three of the four.
+Seed 1,788 then showed that `ChangeCheck` accepted a lower `max_replicas` by dropping replicas, which the planner never does; it now merges them with the planner's moves.
 
-**Test:** `RepackingPropertyTest.findsALayoutThatNeedsALongChainOfMoves`, expected to fail.
+**Open:** seed 389 needs such moves and a preemption together. The problem contains bin packing, so a search that fits in a planning round
+misses some layouts. Adding a worker helps.
+
+**Test:** those seeds of `RepackingPropertyTest`; `findsALayoutThatNeedsALongChainOfMoves` is expected to fail.

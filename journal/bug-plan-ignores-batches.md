@@ -7,7 +7,8 @@ ms.
 
 **Cause:** `ReserveSizer` assumes Poisson arrivals. A profile says nothing about arrivals, large tensors or CPU contention.
 
-**Fix:** Open, and not tried: `plan` would need these as further inputs.
+**Fix:** `plan --batch-size` sizes the reserve as if a batch were one request that takes a group of slots. No default can replace it: single and batched
+requests have the same rate and profile, and need different reserves. The same holds for the transfer of large tensors and for CPU contention,
+which are `--round-trip` and `--max-utilization`.
 
-**Test:** `PlannedReserveTest.plannedReserveHoldsItsBudgetForBatchedArrivals` is expected to fail. Large tensors and CPU
-contention have no test.
+**Test:** `PlannedReserveTest.plannedReserveHoldsItsBudgetForBatchedArrivals`.

@@ -70,6 +70,12 @@ public final class PlanCommand implements Callable<Integer> {
             description = "Limit on the busy share of the surviving slots (default: ${DEFAULT-VALUE}).")
     double maxUtilization = 0.95;
 
+    @Option(
+            names = "--batch-size",
+            paramLabel = "N",
+            description = "Requests that clients send at the same instant (default: ${DEFAULT-VALUE}).")
+    int batchSize = 1;
+
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
@@ -90,7 +96,8 @@ public final class PlanCommand implements Callable<Integer> {
                 failureShare,
                 slotsPerReplica,
                 roundTrip.toNanos(),
-                maxUtilization));
+                maxUtilization,
+                batchSize));
         PrintWriter out = spec.commandLine().getOut();
         out.println(json ? formatJson(plan, memoryMib) : formatText(plan, memoryMib));
         out.flush();

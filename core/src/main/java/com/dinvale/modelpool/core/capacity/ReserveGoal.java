@@ -6,9 +6,10 @@ import com.dinvale.modelpool.api.InvalidInputException;
 /**
  * What a critical model's reserve must sustain.
  *
- * @param rate Poisson arrivals per second
+ * @param rate requests per second
  * @param failureShare the share of the model's replicas that fail at once
  * @param maxUtilization the limit on the busy share of the surviving slots, as a margin for errors in the other values
+ * @param batchSize the requests that arrive together; the batches are Poisson arrivals
  */
 public record ReserveGoal(
         double rate,
@@ -17,7 +18,8 @@ public record ReserveGoal(
         double failureShare,
         int slotsPerReplica,
         long roundTripNanos,
-        double maxUtilization) {
+        double maxUtilization,
+        int batchSize) {
     static final int MAX_BUSY_SLOTS = 100_000;
 
     public ReserveGoal {
@@ -31,6 +33,7 @@ public record ReserveGoal(
         require(
                 maxUtilization >= 0.1 && maxUtilization <= 1,
                 "max utilization is " + maxUtilization + "; expected 0.1 to 1");
+        require(batchSize >= 1 && batchSize <= 10_000, "batch size is " + batchSize + "; expected 1 to 10000");
         long serviceP99Nanos = (long) serviceTimes.getPercentileNanos(99);
         require(
                 budgetNanos > serviceP99Nanos + 2.0 * roundTripNanos,

@@ -50,7 +50,9 @@ public final class ReserveSizer {
         // A request waits at one worker, and not in a central queue. With varying service times it may choose wrongly.
         double variation = Math.sqrt(Math.max(0, secondMoment - 1));
         int slotCount = (int) Math.round(totalSlots * DISPATCH_EFFICIENCY - Math.min(1, 2 * variation));
-        double busySlots = computeBusySlots(goal);
+        // A batch is treated as one request that takes a group of slots.
+        slotCount /= goal.batchSize();
+        double busySlots = computeBusySlots(goal) / goal.batchSize();
         if (slotCount <= busySlots) {
             return Long.MAX_VALUE;
         }

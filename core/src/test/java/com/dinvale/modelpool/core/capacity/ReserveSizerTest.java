@@ -21,6 +21,7 @@ class ReserveSizerTest {
                 failureShare,
                 slotsPerReplica,
                 MILLISECOND,
+                1,
                 1);
     }
 
@@ -72,7 +73,7 @@ class ReserveSizerTest {
         Arrays.setAll(samplesNanos, index -> (index + 0.5) / 200 > 89.0 / 90 ? 400e6 : 5e6);
 
         assertThatThrownBy(() ->
-                        new ReserveGoal(300, new ServiceTimes(samplesNanos), 180_000_000, 0.1, 1, 1_000_000, 0.95))
+                        new ReserveGoal(300, new ServiceTimes(samplesNanos), 180_000_000, 0.1, 1, 1_000_000, 0.95, 1))
                 .hasMessageContaining("must exceed the p99 of the service time, 400ms");
     }
 }

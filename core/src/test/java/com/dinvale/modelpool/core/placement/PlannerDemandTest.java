@@ -302,4 +302,46 @@ class PlannerDemandTest {
 
         assertThat(small.listReady("standard")).hasSize(1);
     }
+
+    @Test
+    void machineWithIdleCpusStartsAllLoadsWithinASecond() {
+        pool.addWorkers(
+                100,
+                SimulatedPool.createSpec(2, 3072, 3).toBuilder()
+                        .setMachineId("shared")
+                        .setMachineCpuCount(4)
+                        .build());
+        startPool(0, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
+
+        pool.ratesByModel.put("model", 2000.0);
+        pool.advanceSeconds(0.4 + 1);
+
+        assertThat(pool.loadCount).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20})
+    void reportsThatArriveTogetherAfterAStallAreNoSurge(int stallSeconds) {
+        startPool(100, 3, createModel("model", Priority.STANDARD).setReserveReplicas(1));
+        DemandReport report = DemandReport.newBuilder()
+                .setIntervalNanos(50_000_000)
+                .addModels(ModelDemand.newBuilder().setModel("model").setOfferedCount(20))
+                .build();
+        Runnable sendReport = () -> pool.planner.onDemandReport("other", report);
+        var timer = pool.scheduler.scheduleRepeating(50_000_000, sendReport);
+        pool.advanceSeconds(20);
+        int loadCount = pool.loadCount;
+        timer.cancel();
+        pool.advanceSeconds(stallSeconds);
+
+        for (int index = 0; index < 20 * stallSeconds; index++) {
+            sendReport.run();
+        }
+        pool.scheduler.scheduleRepeating(50_000_000, sendReport);
+        pool.advanceSeconds(10);
+
+        assertThat(pool.loadCount)
+                .as("loads, after %d before the stall", loadCount)
+                .isLessThanOrEqualTo(loadCount * 11 / 10);
+    }
 }

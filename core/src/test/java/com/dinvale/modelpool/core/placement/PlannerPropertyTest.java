@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.ReplicaClass;
+import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -53,7 +56,13 @@ class PlannerPropertyTest {
             assertThat(view.replicas().ready())
                     .as("seed %d: %s", seed, view)
                     .isEqualTo(pool.listReady(name).size());
-            if (!view.rollout().blocked() && !pool.unloadableDigests.contains(model.getActiveDigest())) {
+            if (view.rollout().blocked()) {
+                assertThat(pool.workersById.values())
+                        .as("seed %d: workers with room for the blocked %s in %s", seed, model, pool.formatLayout())
+                        .filteredOn(worker -> canLoadSuccessor(pool, worker, model))
+                        .extracting(worker -> worker.id)
+                        .isEmpty();
+            } else {
                 assertThat(pool.listReady(name))
                         .as("seed %d: %s", seed, view)
                         .allMatch(replica -> replica.getDigest().equals(model.getActiveDigest()));
@@ -67,6 +76,31 @@ class PlannerPropertyTest {
         assertThat(pool.rejections)
                 .as("seed %d", seed)
                 .allMatch(message -> message.contains("terminating") || message.contains("approve"));
+    }
+
+    /** Returns whether the active digest fits beside the worker's pinned replicas, with the slots of a replica that it replaces. */
+    private static boolean canLoadSuccessor(SimulatedPool pool, SimulatedWorker worker, ModelPolicy model) {
+        List<ReplicaStatus> pinned = worker.core.listReplicas().stream()
+                .filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED)
+                .toList();
+        ToDoubleFunction<ReplicaStatus> slots = replica -> replica.getExclusiveSlots() + replica.getReservedShare();
+        double requiredSlots = pool.listPinned(model.getName()).stream()
+                .filter(replica -> !replica.getDigest().equals(model.getActiveDigest()))
+                .mapToDouble(slots)
+                .min()
+                .orElse(0);
+        double freeSlots =
+                worker.spec.getSlotCount() - pinned.stream().mapToDouble(slots).sum();
+        if (model.getPriority() == Priority.CRITICAL
+                && pinned.stream().anyMatch(replica -> replica.getExclusiveSlots() == 0)) {
+            freeSlots = Math.min(freeSlots, worker.getSharedSlots() - 1);
+        }
+        return pinned.size() < worker.spec.getMaxModels()
+                && pinned.stream().mapToLong(ReplicaStatus::getMemoryBytes).sum() + model.getMemoryBytes()
+                        <= worker.spec.getMemoryBytes()
+                && pinned.stream().noneMatch(replica -> replica.getDigest().equals(model.getActiveDigest()))
+                && (pinned.stream().anyMatch(replica -> replica.getModel().equals(model.getName()))
+                        || (worker.getSharedSlots() > 0 && freeSlots >= requiredSlots));
     }
 
     /** The reserves take at most about half of the slots, replica limits and memory. */

@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RepackingPropertyTest {
     static LongStream listSeeds() {
         return LongStream.concat(
-                LongStream.of(339, 435, 1193, 2236), LongStream.range(0, Long.getLong("placement.seeds", 100)));
+                LongStream.of(339, 435, 698, 831, 1193, 1788, 2169, 2236),
+                LongStream.range(0, Long.getLong("placement.seeds", 100)));
     }
 
     @ParameterizedTest
@@ -44,7 +45,7 @@ class RepackingPropertyTest {
     @Test
     @ExpectedFailure(journal = "bug-long-chain-of-moves-not-found.md", message = "reserves that fit")
     void findsALayoutThatNeedsALongChainOfMoves() {
-        everyReserveThatFitsIsWholeAndCriticalOnesComeFirst(831);
+        everyReserveThatFitsIsWholeAndCriticalOnesComeFirst(389);
     }
 
     private static final class Run {

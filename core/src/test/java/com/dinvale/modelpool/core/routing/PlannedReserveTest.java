@@ -9,9 +9,7 @@ import com.dinvale.modelpool.core.capacity.ReserveGoal;
 import com.dinvale.modelpool.core.capacity.ReservePlan;
 import com.dinvale.modelpool.core.capacity.ReserveSizer;
 import com.dinvale.modelpool.core.capacity.ServiceTimes;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,11 +36,11 @@ class PlannedReserveTest {
                         .toArray());
     }
 
-    @Test
-    @ExpectedFailure(journal = "bug-plan-ignores-batches.md", message = "p99 in ms")
-    void plannedReserveHoldsItsBudgetForBatchedArrivals() {
-        batchSize = 10;
-        assertBudgetHolds(300, 60, 300, 30 * MILLISECOND);
+    @ParameterizedTest
+    @CsvSource({"300, 60, 10", "300, 180, 10", "3000, 60, 32", "100, 100, 4"})
+    void plannedReserveHoldsItsBudgetForBatchedArrivals(double rate, long budgetMillis, int requestCount) {
+        batchSize = requestCount;
+        assertBudgetHolds(rate, budgetMillis, 300, 30 * MILLISECOND);
     }
 
     private void assertBudgetHolds(double rate, long budgetMillis, long roundTripMicros, double... samplesNanos) {
@@ -53,7 +51,8 @@ class PlannedReserveTest {
                 0.1,
                 1,
                 roundTripMicros * 1000,
-                0.95));
+                0.95,
+                batchSize));
         pool.oneWayNanos = () -> roundTripMicros * 500;
         pool.addModel("model", Priority.CRITICAL, 180);
         for (int index = 0; index < plan.survivingSlots(); index++) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -171,8 +172,12 @@ final class LayoutSearch {
                 layout.rollBack(stepCount);
                 LayoutSearch joint = new LayoutSearch(state, layout, mode);
                 return joint.deepenSearch(depth -> joint.reachAll(incomplete, depth))
+                                || joint.deepenSearch(count -> joint.moveAnyReplicas(
+                                        count + 1,
+                                        new HashSet<>(),
+                                        () -> joint.reachAll(incomplete, REPACKING.maxChainLength())))
                         ? null
-                        : new Failure(reserve, shortfall, search.remainingVisitCount <= 0);
+                        : new Failure(reserve, shortfall, search.isExhausted());
             }
         }
         return null;
@@ -212,6 +217,10 @@ final class LayoutSearch {
         return releaseEntry(entry, getMaxCount(entry.reserve) + 1, destinations, null, 0, () -> true);
     }
 
+    boolean isExhausted() {
+        return remainingVisitCount <= 0;
+    }
+
     /** Tries the shortest chains first. */
     private boolean deepenSearch(IntPredicate search) {
         committedStepCount = layout.getSteps().size();
@@ -234,6 +243,43 @@ final class LayoutSearch {
                         new Goal(reserves.getFirst()),
                         depth,
                         () -> reachAll(reserves.subList(1, reserves.size()), depth));
+    }
+
+    /**
+     * Tries every sequence of {@code moveCount} moves to free capacity. A chain lacks those that move one model twice, or
+     * that help only another move. {@code visited} has the layouts that were tried.
+     */
+    private boolean moveAnyReplicas(int moveCount, Set<Long> visited, BooleanSupplier next) {
+        remainingVisitCount -= layout.getNodes().size();
+        if (remainingVisitCount <= 0 || !visited.add(layout.computeFingerprint() + moveCount)) {
+            return false;
+        }
+        BooleanSupplier rest = () -> moveAnyReplicas(moveCount - 1, visited, next);
+        List<Entry> entries = layout.getNodes().stream()
+                .flatMap(node -> node.entries.stream())
+                .filter(entry -> entry.counted)
+                .toList();
+        if (moveCount == 0) {
+            // A model may have gained one replica beyond max_replicas, to move its slots in parts.
+            List<Entry> excess = entries.stream()
+                    .filter(entry -> layout.getEntries(entry.reserve).size() > entry.reserve.maxReplicas())
+                    .toList();
+            BooleanSupplier others = () -> moveAnyReplicas(0, visited, next);
+            return excess.isEmpty()
+                    ? next.getAsBoolean()
+                    : excess.stream()
+                            .anyMatch(entry ->
+                                    releaseEntry(entry, getMaxCount(entry.reserve) + 1, _ -> true, null, 1, others));
+        }
+        for (Entry entry : entries) {
+            long maxCount = getMaxCount(entry.reserve) + 1;
+            if (releaseEntry(entry, maxCount, _ -> true, null, 0, rest)
+                    || (entry.slots > SLOT_TOLERANCE
+                            && moveSlots(entry, entry.reserve.critical() ? 1 : entry.slots, maxCount, null, 0, rest))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean reachGoal(Goal goal, int depth, BooleanSupplier next) {
@@ -398,7 +444,9 @@ final class LayoutSearch {
                                             () -> layout.revokeSlots(entry, entry.slots - slots, !entry.expendable),
                                             afterSlots))
                             || tryChange(() -> layout.revokeSlots(entry, UNPINNED, !entry.expendable), afterReplica)
-                    : (slots > SLOT_TOLERANCE && moveSlots(entry, slots, growth.goal(), depth, afterSlots))
+                    : (slots > SLOT_TOLERANCE
+                                    && moveSlots(
+                                            entry, slots, getMaxCount(entry.reserve), growth.goal(), depth, afterSlots))
                             || releaseEntry(
                                     entry,
                                     getMaxCount(entry.reserve) + 1,
@@ -426,10 +474,11 @@ final class LayoutSearch {
     }
 
     /** Moves up to {@code slots} from {@code entry} to one other worker. */
-    private boolean moveSlots(Entry entry, double slots, Goal parent, int depth, BooleanSupplier next) {
+    private boolean moveSlots(
+            Entry entry, double slots, long maxCount, @Nullable Goal parent, int depth, BooleanSupplier next) {
         Reserve reserve = entry.reserve;
         double minSlots = layout.computeMinimum(reserve).slots();
-        Goal goal = new Goal(reserve, 0, minSlots + slots, getMaxCount(reserve), _ -> true, entry, parent);
+        Goal goal = new Goal(reserve, 0, minSlots + slots, maxCount, _ -> true, entry, parent);
         BooleanSupplier release = () -> tryChange(
                 () -> layout.setSlots(entry, Math.max(0, entry.slots - (layout.sumSlots(reserve) - minSlots))), next);
         return computeShortfall(goal).isCovered() ? release.getAsBoolean() : growOnce(goal, depth, release);

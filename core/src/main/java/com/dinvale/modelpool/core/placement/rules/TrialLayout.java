@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +177,19 @@ final class TrialLayout {
         return getEntries(reserve).stream()
                 .sorted(Comparator.comparingDouble(entry -> entry.slots))
                 .toList();
+    }
+
+    /** Returns a hash of the entries that does not depend on the order of the steps. */
+    long computeFingerprint() {
+        long hash = 0;
+        for (Node node : nodes) {
+            for (Entry entry : node.entries) {
+                hash += new SplittableRandom(Objects.hash(entry.reserve.name(), entry.slots)
+                                + ((long) node.getWorker().getId().hashCode() << 32))
+                        .nextLong();
+            }
+        }
+        return hash;
     }
 
     double sumSlots(Reserve reserve) {

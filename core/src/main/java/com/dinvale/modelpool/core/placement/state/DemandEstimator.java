@@ -42,6 +42,10 @@ public final class DemandEstimator {
 
     private final DecayingRate popularity = new DecayingRate(DEMAND.popularitySeconds());
     private final Map<String, Long> requestNanosByGateway = new HashMap<>();
+
+    /** The seconds per second that each gateway's reports have covered; above 1 only if they arrive late and together. */
+    private final Map<String, DecayingRate> coverageByGateway = new HashMap<>();
+
     private boolean requested;
     private long lastRequestNanos;
 
@@ -77,7 +81,7 @@ public final class DemandEstimator {
         windowsByGateway
                 .computeIfAbsent(gatewayId, _ -> new GatewayWindow())
                 .addReport(demand.getOfferedCount(), intervalNanos, nowNanos);
-        estimate.addCount(demand.getOfferedCount(), nowNanos);
+        estimate.addCount(demand.getOfferedCount() * takeWeight(gatewayId, intervalNanos, nowNanos), nowNanos);
         popularity.addCount(demand.getOfferedCount(), nowNanos);
         rates.forEach((rate, value) -> value.addCount(rate.getCount(demand), nowNanos));
         if (demand.getOfferedCount() > 0 || demand.getWaitingCount() > 0) {
@@ -87,6 +91,18 @@ public final class DemandEstimator {
         }
     }
 
+    /** Returns the share of a report that counts toward the mean. A backlog of reports describes the past, and no surge. */
+    private double takeWeight(String gatewayId, long intervalNanos, long nowNanos) {
+        DecayingRate coverage =
+                coverageByGateway.computeIfAbsent(gatewayId, _ -> new DecayingRate(DEMAND.meanSeconds()));
+        double seconds = (double) Math.max(1, intervalNanos) / SECOND;
+        double uncoveredSeconds =
+                (1 - coverage.getRate(nowNanos)) * DEMAND.meanSeconds() + (double) DEMAND.windowNanos() / SECOND;
+        double weight = Math.clamp(uncoveredSeconds / seconds, 0, 1);
+        coverage.addCount(weight * seconds, nowNanos);
+        return weight;
+    }
+
     /** Returns the mean of the last seconds, or the rate of the last two windows if that is significantly higher. */
     double estimateRate(long nowNanos) {
         if (isIdle(nowNanos)) {
@@ -94,6 +110,7 @@ public final class DemandEstimator {
         }
         windowsByGateway.values().removeIf(window -> nowNanos - window.lastReportNanos > DEMAND.windowExpiryNanos());
         requestNanosByGateway.values().removeIf(nanos -> nowNanos - nanos >= DEMAND.idleNanos());
+        coverageByGateway.keySet().retainAll(requestNanosByGateway.keySet());
         double recent = 0;
         for (GatewayWindow window : windowsByGateway.values()) {
             recent += window.sustainedRate;

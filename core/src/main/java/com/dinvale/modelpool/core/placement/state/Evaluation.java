@@ -129,7 +129,10 @@ final class Evaluation {
             long failedCount = unansweredCount - (errorCount == 0 && !resultRequired ? starvedCount : 0);
             return expired && computeErrorEvidence(failedCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
-                    : new Verdict(Verdict.Kind.PENDING, name + " has had requests, and has yet to give a result");
+                    : new Verdict(
+                            Verdict.Kind.PENDING,
+                            name + " has had requests, and has yet to give a result"
+                                    + (starvedCount > 0 ? "; " + starvedCount + " got no slot" : ""));
         }
         // So few errors may be chance, or the attempts of one request.
         boolean inconclusive = errorCount < LOADS.failureCount();
