@@ -65,8 +65,9 @@ public interface ArtifactStore extends AutoCloseable {
         }
         return registered
                 ? Optional.empty()
-                : Optional.of("the leader has not registered cluster " + clusterId
-                        + " in this store; check that --store is the controllers' store, and that they reach it");
+                : Optional.of(
+                        "the leader has not registered cluster " + clusterId
+                                + " in this store; check that --store is the controllers' store, that they reach it, and that its disk has room for one more file");
     }
 
     /** Returns a {@link StoreGrant}; empty if the store does not accept {@code rootToken}, which S3 never does. */

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.artifact;
 import static org.assertj.core.api.Assertions.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.dinvale.modelpool.api.*;
 import com.dinvale.modelpool.api.Digests;
@@ -285,6 +286,27 @@ class StoreNodeTest {
         fleet.startStore();
 
         assertThat(fleet.client.listArtifacts()).as("the pushed artifact").hasSize(1);
+    }
+
+    @Test
+    void runningStoreAcceptsUploadsAfterLosingItsFiles() throws IOException {
+        Files.move(fleet.directory.resolve("store/v1"), fleet.directory.resolve("lost"));
+
+        assertThat(fleet.client.listArtifacts()).isEmpty();
+        assertThat(fleet.pushArtifact(SIZE, 1)).isEqualTo(artifact);
+        assertThat(fleet.client.listArtifacts()).hasSize(1);
+    }
+
+    /** A dangling link fails the creation of the directory, as a full disk does. */
+    @Test
+    @ExpectedFailure(journal = "bug-full-store-refuses-gc.md", message = "has not registered")
+    void storeThatCannotRecordARegistrationAllowsDeletions() throws IOException {
+        Files.createSymbolicLink(
+                fleet.directory.resolve("store/v1/clusters"), fleet.directory.resolve("absent/clusters"));
+
+        Throwable _ = catchThrowable(() -> fleet.client.registerCluster("first"));
+
+        assertThat(fleet.client.findDeletionConflict("first")).isEmpty();
     }
 
     @Test

@@ -167,6 +167,7 @@ public final class ControllerNode implements RunningNode {
                                 placement,
                                 new StoreMaintenance(
                                         store,
+                                        member.getRegistrationId(),
                                         settings.adminTokenFile(),
                                         next,
                                         placement::listHolders,
@@ -188,6 +189,7 @@ public final class ControllerNode implements RunningNode {
         poolRoutes.warmUp();
         StoreAccessRoutes storeRoutes = new StoreAccessRoutes(
                 settings.storeLocation(),
+                member.getRegistrationId(),
                 store instanceof StoreClient bundledStore ? bundledStore : null,
                 settings.adminTokenFile(),
                 next,
@@ -206,7 +208,7 @@ public final class ControllerNode implements RunningNode {
     private Map<String, ApprovedArtifact> findArtifacts(List<String> digests) {
         RaftMember member = supervisor.findMember();
         if (member != null && settings.store() != null) {
-            settings.store().registerCluster(StoreAccessRoutes.getRegistrationId(member.getState()));
+            settings.store().registerCluster(member.getRegistrationId());
         }
         return settings.artifactFinder().apply(digests);
     }

@@ -96,8 +96,10 @@ final class RollbackDetector {
                         + " --force, and again if they stay listed");
     }
 
+    /** A gateway without an address is known only from a backup, whose restore has accepted the loss of later changes. */
     private List<String> listAbsentIds() {
         return listVoters().stream()
+                .filter(voter -> !voter.getLinkAddress().isEmpty())
                 .filter(voter -> !voter.getDeclaredStopped() && !confirmedIds.contains(voter.getId()))
                 .map(GatewayMember::getId)
                 .toList();

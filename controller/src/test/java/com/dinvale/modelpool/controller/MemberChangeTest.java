@@ -2,7 +2,9 @@ package com.dinvale.modelpool.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
+import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -66,6 +69,35 @@ class MemberChangeTest {
         group.stopControllers("original");
         group.startController("original");
         assertThat(group.readValue("original")).isEqualTo(2);
+    }
+
+    /** The origin is that of a forced restore by release 0.3.0, which has no log id. */
+    @Test
+    void groupsThatContinueOneStateRegisterSeparatelyAndKeepTheirRegistration() throws IOException {
+        group.createCluster(1, "a");
+        String originalId = readRegistrationId("a");
+        group.stopControllers("a");
+        GroupOrigin.Builder origin =
+                StateFiles.readMessage(group.findFile("a", "origin"), GroupOrigin.parser()).toBuilder();
+        origin.getGroupBuilder().setEpoch(2).setGroupId(UUID.randomUUID().toString());
+        Path epochDirectory = Files.createDirectory(group.getDataDirectory("a")
+                .resolve("epoch-0000002-" + origin.getGroup().getGroupId()));
+        StateFiles.writeMessage(epochDirectory.resolve("origin"), origin.build());
+        group.startController("a");
+        String copyId = readRegistrationId("a");
+        assertThat(copyId).isNotEqualTo(originalId);
+
+        group.startController("b", "a");
+        assertThat(group.changeMembers("a", List.of("b"), List.of()).statusCode())
+                .isEqualTo(200);
+        assertThat(readRegistrationId("b")).isEqualTo(copyId);
+        assertThat(group.sendRequest("a", "POST", "/v1/snapshot/force", "").statusCode())
+                .isEqualTo(200);
+        assertThat(readRegistrationId("b")).isEqualTo(copyId);
+    }
+
+    private String readRegistrationId(String id) {
+        return group.getJson(id, "/v1/store").required("registration_id").asString();
     }
 
     @Test

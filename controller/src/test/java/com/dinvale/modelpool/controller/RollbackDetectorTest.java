@@ -17,8 +17,10 @@ import org.junit.jupiter.api.Test;
 
 class RollbackDetectorTest {
     private static final long SECOND = 1_000_000_000;
-    private static final GatewayMember MEMBER =
-            GatewayMember.newBuilder().setId("registered").build();
+    private static final GatewayMember MEMBER = GatewayMember.newBuilder()
+            .setId("registered")
+            .setLinkAddress("registered:1")
+            .build();
 
     private final VirtualScheduler clock = new VirtualScheduler();
 
@@ -42,7 +44,8 @@ class RollbackDetectorTest {
 
     private static Policy.Builder createPolicy(String... gatewayIds) {
         Policy.Builder policy = Policy.newBuilder();
-        Stream.of(gatewayIds).forEach(id -> policy.addGatewaysBuilder().setId(id));
+        Stream.of(gatewayIds)
+                .forEach(id -> policy.addGatewaysBuilder().setId(id).setLinkAddress(id + ":1"));
         return policy;
     }
 
@@ -95,6 +98,16 @@ class RollbackDetectorTest {
 
         assertThat(detector.awaitVerification()).isNotDone();
         assertThat(detector.getCause()).contains("unregistered has revision 6");
+    }
+
+    @Test
+    void gatewayThatOnlyABackupListsIsNotAwaited() {
+        RollbackDetector detector = createDetector(
+                Policy.newBuilder().addGateways(MEMBER.toBuilder().clearLinkAddress()));
+
+        clock.advanceBy(3 * SECOND);
+
+        assertThat(detector.awaitVerification()).isDone();
     }
 
     @Test

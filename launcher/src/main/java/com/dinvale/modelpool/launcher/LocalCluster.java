@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.launcher;
 
+import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
@@ -15,6 +16,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A cluster of node processes on this machine, with its files under one directory. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
@@ -48,6 +52,10 @@ public final class LocalCluster implements AutoCloseable {
                 Directories.createDirectory(clusterDirectory.toAbsolutePath().normalize());
         ClusterManifest previous = ClusterManifest.existsIn(directory) ? ClusterManifest.readFrom(directory) : null;
         ClusterLayout layout = new ClusterLayout(spec, previous);
+        NodeCommands commands = new NodeCommands(installation, spec, directory, layout.getLocations());
+        if (spec.tls()) {
+            renewCertificates(commands, layout, previous);
+        }
         if (previous != null) {
             stopCluster(previous);
         }
@@ -55,13 +63,10 @@ public final class LocalCluster implements AutoCloseable {
             installation.ensureTrained(
                     Directories.createDirectory(directory.resolve("logs")).resolve("train.log"));
         }
-        NodeCommands commands = new NodeCommands(installation, spec, directory, layout.getLocations());
         if (!Files.exists(commands.getTokenFile())) {
             SecretFiles.writeSecret(commands.getTokenFile(), SecretFiles.generateToken() + "\n");
         }
-        if (spec.tls()) {
-            commands.issueCertificates(commands.getTlsDirectory(), layout.getLocations());
-        }
+
         LocalCluster cluster = new LocalCluster(
                 directory,
                 layout,
@@ -75,6 +80,25 @@ public final class LocalCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** After a rotation to another authority, the previous certificates stay if they name every host. */
+    private static void renewCertificates(
+            NodeCommands commands, ClusterLayout layout, @Nullable ClusterManifest previous) {
+        try {
+            commands.issueCertificates(commands.getTlsDirectory(), layout.getLocations());
+        } catch (InvalidInputException e) {
+            if (previous == null
+                    || !previous.spec().tls()
+                    || !previous.nodes().stream()
+                            .map(node -> node.parseHttpAddress().host())
+                            .toList()
+                            .containsAll(layout.getLocations().stream()
+                                    .map(NodeLocation::host)
+                                    .toList())) {
+                throw e;
+            }
+        }
+    }
+
     /** Kills the cluster's nodes and removes its namespaces. Keeps its data. */
     public static void stopCluster(ClusterManifest manifest) {
         NodeProcesses.killAll(manifest.nodes());
@@ -84,6 +108,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void startNodes() {
+        boolean restarted = getManifest().bootstrapped();
         // Written first, so that `down` finds the nodes even if this process is killed.
         saveManifest(false);
         if (layout.getNetwork() != null) {
@@ -100,6 +125,9 @@ public final class LocalCluster implements AutoCloseable {
         }
         selectIds(NodeRole.STORE).forEach(this::waitUntilReady);
         waitForMembers();
+        if (restarted) {
+            removeForeignGateways(gatewayIds);
+        }
         for (int index = 0; index < workerIds.size() + MAX_STARTING_NODES; index++) {
             if (index >= MAX_STARTING_NODES) {
                 waitUntilReady(workerIds.get(index - MAX_STARTING_NODES));
@@ -136,6 +164,39 @@ public final class LocalCluster implements AutoCloseable {
                 .map(member -> member.path("id").asString())
                 .filter(ids::contains)
                 .forEach(this::waitUntilReady);
+    }
+
+    /**
+     * Forces the removal of the gateways that only a restored backup lists, and that have therefore no address. Workers would
+     * wait for their links, and changes for their confirmation.
+     */
+    private void removeForeignGateways(List<String> localIds) {
+        AtomicReference<String> lastReply = new AtomicReference<>("");
+        Polling.waitUntil(
+                START_TIMEOUT, () -> "the leader to list no gateway of another cluster: " + lastReply.get(), () -> {
+                    AdminReply reply = adminClient.sendRequest("GET", "/v1/gateways", null);
+                    lastReply.set(reply.body());
+                    if (reply.status() != 200) {
+                        return false;
+                    }
+                    List<JsonNode> gateways = reply.parseJson()
+                            .path("gateways")
+                            .valueStream()
+                            .filter(gateway ->
+                                    gateway.path("link_address").asString().isEmpty()
+                                            && !localIds.contains(
+                                                    gateway.path("id").asString()))
+                            .toList();
+                    if (gateways.stream()
+                            .anyMatch(
+                                    gateway -> !gateway.path("declared_stopped").asBoolean(false))) {
+                        String ids = gateways.stream()
+                                .map(gateway -> gateway.path("id").asString())
+                                .collect(Collectors.joining(","));
+                        adminClient.sendRequest("DELETE", "/v1/gateways/" + ids + "?force", null);
+                    }
+                    return gateways.isEmpty();
+                });
     }
 
     /** Bootstraps controllers that may still be starting. {@code checkProgress} may throw to end the wait. */

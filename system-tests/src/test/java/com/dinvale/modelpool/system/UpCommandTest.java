@@ -3,8 +3,12 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.launcher.ClusterManifest;
+import com.dinvale.modelpool.launcher.ClusterSpec;
+import com.dinvale.modelpool.transport.CertificateAuthority;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +58,32 @@ class UpCommandTest {
                 .requireSuccess();
         assertThat(first.waitFor()).isZero();
         assertThat(second.toString()).contains("another 'modelpool up'");
+    }
+
+    @Test
+    void restoredBackupOfAClusterWithOtherGatewaysStarts(@TempDir Path originalDirectory) {
+        Path backup = originalDirectory.resolve("backup.json");
+        try (ControllerFixture original = new ControllerFixture(originalDirectory, ClusterSpec.createSmall(1, 3, 1))) {
+            original.writeValue(1);
+            original.cluster.runCommand("snapshot", "save", backup.toString()).requireSuccess();
+        }
+        runCommand("up --empty --workers 1 --gateways 1 --controllers 1");
+        runCommand("snapshot restore --force --accept-lost-revocations " + backup);
+
+        assertThat(runCommand("up")).contains("is serving");
+
+        assertThat(runCommand("gateways")).contains("gateway-0").doesNotContain("gateway-1", "gateway-2");
+    }
+
+    @Test
+    void restartKeepsCertificatesOfAnotherAuthority(@TempDir Path authorityDirectory) throws IOException {
+        runCommand("up --empty --tls --workers 1 --gateways 1 --controllers 1");
+        Path otherKey = new CertificateAuthority(authorityDirectory)
+                .getCertificateFile()
+                .resolveSibling("ca.key");
+        Files.copy(otherKey, directory.resolve("tls/ca.key"), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(runCommand("up")).contains("is serving");
     }
 
     @Test

@@ -56,16 +56,20 @@ final class StoreDirectory implements Closeable {
             lockFile.close();
             throw new IOException("another store uses this directory");
         }
+        syncAncestors();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads, Files::isRegularFile)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private void syncAncestors() throws IOException {
         for (Path ancestor = artifacts;
                 ancestor != null && Files.isReadable(ancestor);
                 ancestor = ancestor.getParent()) {
             if (Files.isWritable(ancestor)) {
                 syncFile(ancestor);
-            }
-        }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads, Files::isRegularFile)) {
-            for (Path file : files) {
-                Files.delete(file);
             }
         }
     }
@@ -151,6 +155,9 @@ final class StoreDirectory implements Closeable {
     }
 
     List<StoredArtifact> listArtifacts() throws IOException {
+        if (Files.notExists(artifacts)) {
+            return List.of();
+        }
         List<StoredArtifact> entries = new ArrayList<>();
         try (DirectoryStream<Path> files =
                 Files.newDirectoryStream(artifacts, "[0-9a-f]".repeat(64) + MANIFEST_SUFFIX)) {
@@ -168,7 +175,17 @@ final class StoreDirectory implements Closeable {
         return entries;
     }
 
+    /** The disk may have been replaced while the store ran. */
+    private synchronized void restoreDirectories() throws IOException {
+        if (Files.notExists(artifacts) || Files.notExists(uploads)) {
+            Files.createDirectories(artifacts);
+            Files.createDirectories(uploads);
+            syncAncestors();
+        }
+    }
+
     Upload startUpload(String digest, long sizeBytes) throws IOException {
+        restoreDirectories();
         long usableBytes = uploads.toFile().getUsableSpace();
         if (sizeBytes > usableBytes) {
             throw new IOException("the artifact has " + sizeBytes + " bytes; the disk has " + usableBytes + " free");

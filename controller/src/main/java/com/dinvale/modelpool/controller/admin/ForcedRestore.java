@@ -1,8 +1,10 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.PolicyLineage;
+import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
@@ -19,6 +21,7 @@ import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,7 @@ record ForcedRestore(
             warnings.add(cause + "; check the pool, 'keys list' and 'tokens list'");
         }
         checkForks(stored, policy, warnings);
+        checkBackupCredentials(recovered, warnings);
         if (policy.getRevision() > stored.policy().getRevision()) {
             warnings.add("the record of revocations after revision "
                     + stored.policy().getRevision() + " is lost; those digests stay revoked, and need --reapprove");
@@ -143,6 +147,40 @@ record ForcedRestore(
             warnings.add(
                     "the changes that the controllers committed after their rollback are dropped; see 'modelpool history'");
         }
+    }
+
+    /** A restore of an older backup has raised the revision above that of {@code backup}, so only the histories show which is newer. */
+    private void checkBackupCredentials(ReplicatedState state, List<String> warnings) {
+        List<HistoryEntry> history = state.message().getHistoryList();
+        long firstRevision = Math.max(
+                state.message().getRecoveredRevision(),
+                history.stream().mapToLong(HistoryEntry::getRevision).min().orElse(0));
+        if (backup == null
+                || backup.message().getHistoryList().stream()
+                        .filter(entry -> entry.getRevision() > firstRevision
+                                && !entry.getAuthor().equals(Author.SYSTEM.name()))
+                        .allMatch(history::contains)) {
+            return;
+        }
+        Set<ClientKey> backupKeys = Set.copyOf(backup.policy().getPolicy().getClientKeysList());
+        List<String> names = Stream.concat(
+                        state.policy().getPolicy().getClientKeysList().stream()
+                                .filter(key -> !backupKeys.contains(key))
+                                .map(key -> "key '" + key.getName() + "'"),
+                        state.message().getAdminTokensList().stream()
+                                .filter(token -> backup.findToken(token.getTokenSha256()) == null)
+                                .map(token -> "token '" + token.getName() + "'"))
+                .toList();
+        String cause = "the backup has changes that this cluster lacks, and its keys and tokens are not restored";
+        if (names.isEmpty()) {
+            warnings.add(cause);
+            return;
+        }
+        cause += "; those changes may have revoked " + String.join(", ", names);
+        if (!acceptLostRevocations) {
+            throw new ChangeRefusedException(cause + ". Revoke them, or add --accept-lost-revocations");
+        }
+        warnings.add(cause);
     }
 
     private List<String> describeLostTokens(ReplicatedState stored, ReplicatedState newest) {

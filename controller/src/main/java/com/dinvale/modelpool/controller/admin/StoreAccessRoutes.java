@@ -7,7 +7,6 @@ import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.core.lease.LeaseTiming;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
-import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -29,6 +28,7 @@ public final class StoreAccessRoutes {
             (long) (StoreGrant.LIFETIME.toNanos() * (1 + 2 * LeaseTiming.MAX_CLOCK_DRIFT));
 
     private final Map<String, String> location;
+    private final String registrationId;
     private final @Nullable StoreClient store;
     private final Path tokenFile;
     private final StateWriter writer;
@@ -40,24 +40,21 @@ public final class StoreAccessRoutes {
     /** {@code store} is null for S3. {@code tokenFile} holds the root token. */
     public StoreAccessRoutes(
             Map<String, String> location,
+            String registrationId,
             @Nullable StoreClient store,
             Path tokenFile,
             StateWriter writer,
             NodeLoop loop,
             Executor executor) {
         this.location = new TreeMap<>(location);
-        this.location.put("registration_id", getRegistrationId(writer.getState()));
+        this.location.put("registration_id", registrationId);
+        this.registrationId = registrationId;
         this.store = store;
         this.tokenFile = tokenFile;
         this.writer = writer;
         this.loop = loop;
         this.executor = executor;
         termStartNanos = loop.getNanos();
-    }
-
-    /** Returns the id under which the cluster registers in its store. A copy that is restored from a backup has another. */
-    public static String getRegistrationId(ReplicatedState state) {
-        return OriginRule.getLogId(state.message());
     }
 
     public void registerRoutes(AdminRoutes routes) {
@@ -105,7 +102,7 @@ public final class StoreAccessRoutes {
                                                         digest + " is approved; revoke it first");
                                             }
                                             requireStore()
-                                                    .findDeletionConflict(getRegistrationId(state))
+                                                    .findDeletionConflict(registrationId)
                                                     .ifPresent(conflict -> {
                                                         throw new ChangeRefusedException(conflict);
                                                     });

@@ -167,6 +167,7 @@ public final class EpochOperations {
                         .orElse(0));
         // Skips one epoch, which an unreachable member may have begun through a change of members.
         long epoch = Math.max(minimumEpoch, lastEpoch + 2);
+        MemberStatus newest = findNewestLog(statuses);
         return GroupOrigin.newBuilder()
                 .setGroup(createGroup(epoch, selectUsableMembers(getMembers(), statuses)))
                 .addAllReplacedGroupIds(statuses.values().stream()
@@ -178,7 +179,11 @@ public final class EpochOperations {
                         .setLogId(
                                 surviving == null
                                         ? UUID.randomUUID().toString()
-                                        : OriginRule.getLogId(surviving.message())))
+                                        : OriginRule.getLogId(surviving.message()))
+                        .setRegistrationId(
+                                surviving == null || newest == null
+                                        ? ""
+                                        : OriginRule.getRegistrationId(surviving.message(), newest.getGroup())))
                 .build();
     }
 

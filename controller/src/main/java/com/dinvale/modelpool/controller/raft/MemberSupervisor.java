@@ -321,7 +321,8 @@ public final class MemberSupervisor implements AutoCloseable {
             beginEpoch(
                     GroupOrigin.newBuilder()
                             .setGroup(sealed.getSuccessor())
-                            .setState(sealed.toBuilder().clearSuccessor())
+                            .setState(
+                                    sealed.toBuilder().clearSuccessor().setRegistrationId(running.getRegistrationId()))
                             .build(),
                     running.createStatus().getTermVerified());
         } else if (!running.getFailure().isEmpty()) {

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.google.protobuf.ByteString;
@@ -166,6 +167,10 @@ public final class RaftMember implements AutoCloseable {
 
     public RaftGroupSpec getGroup() {
         return group;
+    }
+
+    public String getRegistrationId() {
+        return OriginRule.getRegistrationId(getState().message(), group);
     }
 
     /** Returns the applied state, which is committed but may be stale. */

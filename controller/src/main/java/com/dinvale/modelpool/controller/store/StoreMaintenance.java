@@ -12,7 +12,6 @@ import com.dinvale.modelpool.artifact.StoreGrant;
 import com.dinvale.modelpool.artifact.StoredArtifact;
 import com.dinvale.modelpool.artifact.store.StoreClient;
 import com.dinvale.modelpool.controller.admin.StateWriter;
-import com.dinvale.modelpool.controller.admin.StoreAccessRoutes;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.controller.service.LeaderService;
 import com.dinvale.modelpool.controller.service.NodeSession;
@@ -46,6 +45,7 @@ public final class StoreMaintenance implements LeaderService {
     private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
 
     private final ArtifactStore store;
+    private final String registrationId;
     private final Path tokenFile;
     private final StateWriter writer;
     private final Function<String, List<String>> holderFinder;
@@ -63,12 +63,14 @@ public final class StoreMaintenance implements LeaderService {
     /** {@code holderFinder} returns the live workers that have a digest on disk. {@code tokenFile} holds the root token. */
     public StoreMaintenance(
             ArtifactStore store,
+            String registrationId,
             Path tokenFile,
             StateWriter writer,
             Function<String, List<String>> holderFinder,
             NodeLoop loop,
             Executor executor) {
         this.store = store;
+        this.registrationId = registrationId;
         this.tokenFile = tokenFile;
         this.writer = writer;
         this.holderFinder = holderFinder;
@@ -84,7 +86,7 @@ public final class StoreMaintenance implements LeaderService {
         ReplicatedState state = writer.getState();
         CompletableFuture.supplyAsync(
                         () -> {
-                            store.registerCluster(StoreAccessRoutes.getRegistrationId(state));
+                            store.registerCluster(registrationId);
                             return findLoss(state.policy().getPolicy());
                         },
                         executor)

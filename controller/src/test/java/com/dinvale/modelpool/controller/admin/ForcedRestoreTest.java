@@ -185,6 +185,19 @@ class ForcedRestoreTest {
     }
 
     @Test
+    void newerBackupAfterAnOlderOneNamesTheCredentialsThatItRevoked() {
+        ReplicatedState running = ReplicatedState.parseState(backup.moveToEpoch(2, ENTRY));
+
+        assertThatThrownBy(() ->
+                        new ForcedRestore(newest, pollGateway(running), false, false, false).selectState(running, true))
+                .hasMessageContainingAll("token 'revoked'", "--accept-lost-revocations");
+        assertThat(new ForcedRestore(newest, pollGateway(running), false, false, true)
+                        .selectState(running, true)
+                        .warnings())
+                .anyMatch(warning -> warning.contains("token 'revoked'"));
+    }
+
+    @Test
     void backupOfAnotherClusterReplacesNoPool() {
         ReplicatedState foreign = ReplicatedState.parseState(ReplicatedState.createInitial("staging", ENTRY));
 

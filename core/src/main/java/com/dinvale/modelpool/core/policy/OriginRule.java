@@ -4,6 +4,7 @@ import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.LineageSegment;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import java.util.List;
 
 /**
@@ -16,6 +17,17 @@ public final class OriginRule {
     /** Returns what the epochs that continue one log have in common. */
     public static String getLogId(ControllerState state) {
         return state.getLogId().isEmpty() ? state.getPolicy().getClusterId() : state.getLogId();
+    }
+
+    /**
+     * Returns the id under which the cluster registers in its store. A copy that is restored from a backup has another. An
+     * earlier release gave such a copy no log id, so only its group tells it from the original.
+     */
+    public static String getRegistrationId(ControllerState state, RaftGroupSpec group) {
+        if (!state.getRegistrationId().isEmpty()) {
+            return state.getRegistrationId();
+        }
+        return state.getLogId().isEmpty() && group.getEpoch() > 0 ? group.getGroupId() : getLogId(state);
     }
 
     /**

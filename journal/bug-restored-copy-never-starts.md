@@ -1,0 +1,11 @@
+# `up` failed after the restore of a backup with more gateways
+
+**Found by** a model-run black-box test of the operator's tools.
+
+**Symptom.** With a backup of five gateways in a local cluster of two, the next `up` timed out and stopped every node.
+
+**Cause.** Too few gateways ran to remove the others, and a worker is ready only with links from most of them.
+
+**Fix.** `up` forces the removal of the gateways that only the backup lists. A restarted leader does not wait for those either.
+
+**Tests.** `UpCommandTest.restoredBackupOfAClusterWithOtherGatewaysStarts`, `RollbackDetectorTest.gatewayThatOnlyABackupListsIsNotAwaited`.
