@@ -117,7 +117,7 @@ final class RevocationFence {
                 long appliedNanos = record.getAppliedNanos(revision);
                 // The process at the registered address may be paused rather than gone, so its lease must run out.
                 boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
-                appliedCount += sameAddress && appliedNanos <= atNanos ? 1 : 0;
+                appliedCount += appliedNanos <= atNanos - (sameAddress ? 0 : LeaseTiming.FENCE_WAIT_NANOS) ? 1 : 0;
                 waitedCount += !member.getNonvoting() && appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
             }
         }
