@@ -63,6 +63,7 @@ class ContainmentTest {
     private void loadSquareModel(long memoryBytes) throws IOException {
         worker.loadModel(WorkerFixture.createModel("square", OnnxModels.writeSquare(directory.resolve("square")))
                 .setRuntime("onnx")
+                .setPriority(Priority.STANDARD)
                 .setMemoryBytes(memoryBytes)
                 .setDeadlineNanos(1));
     }
@@ -300,5 +301,23 @@ class ContainmentTest {
         }
 
         assertThat(minFaultCount).as("page faults per request").isLessThan(200);
+    }
+
+    @Test
+    void requestGetsTheMemoryOfACancelledOneWhileNoSlotIsIdle() throws IOException {
+        worker.close();
+        worker = new WorkerFixture(directory, 1);
+        // One request takes 200 MB, so two do not fit.
+        loadSquareModel(192 << 20);
+        Path process = Path.of("/proc/" + worker.listProcesses().getFirst().pid());
+        var _ = worker.sendRequest("square", createShape(5000));
+        long cancelledId = worker.getLastMessageId();
+        waitUntil("the multiplication to begin", () -> Long.parseLong(readStatusField(process, "RssAnon")) > 170 << 10);
+        worker.sendCancel(cancelledId);
+        waitUntil("the request to lose its slot", () -> worker.countBusySlots() == 0);
+
+        Reply reply = worker.sendRequest("square", createShape(5001)).join();
+
+        assertThat(reply.outputs()).as("%s", reply.message()).hasSize(1);
     }
 }

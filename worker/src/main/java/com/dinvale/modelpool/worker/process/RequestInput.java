@@ -18,6 +18,11 @@ final class RequestInput {
         byteCount = contents.readableBytes();
     }
 
+    /** The caller must release the result. */
+    ByteBuf retainContents() {
+        return Objects.requireNonNull(contents).retainedDuplicate();
+    }
+
     InputChecksum getChecksum() {
         if (checksum == null) {
             checksum = InputChecksum.newBuilder()

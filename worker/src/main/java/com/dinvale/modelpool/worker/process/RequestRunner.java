@@ -14,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs, suspends and cancels the requests of a loaded model process. A request that ignores its cancellation, such as
- * one long ONNX operator, is detached from its slot, and a new thread takes over. It then runs on idle slots only. Confined to the worker's loop.
+ * one long ONNX operator, is detached from its slot, and a new thread takes over. It then runs on idle slots only,
+ * unless another request lacks memory: that one keeps its slot for it, and runs again afterwards. Confined to the worker's loop.
  */
 final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     private static final ProcessLimits LIMITS = ProcessLimits.DEFAULT;
@@ -92,9 +94,8 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         memoryLimit.allowInputs(inputBytes);
         Request request = new Request(findIdleThread(slotIndex), heldInput, completion);
         requests.add(request);
-        request.thread.requestNumber++;
         request.setRunning(slotIndex);
-        request.thread.connection.writeFrame(ModelProtocol.REQUEST, input.retainedDuplicate());
+        request.sendInput();
         return request;
     }
 
@@ -113,13 +114,35 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
     /** The receiver must retain {@code body} to use it after this call. */
     void onReply(ModelConnection connection, byte kind, long cpuNanos, ByteBuf body) {
         Request request = findRequest(connection);
+        if (kind == ModelProtocol.OUT_OF_MEMORY && request.overlapsCancelled && !request.cancelled) {
+            request.awaitedRequests =
+                    requests.stream().filter(other -> other.cancelled).toList();
+        } else {
+            finishRequest(request, kind, cpuNanos, body);
+        }
+        repeatWaitingRequests();
+    }
+
+    /** Runs each request again that has outlasted the cancelled ones whose memory it lacked. */
+    private void repeatWaitingRequests() {
+        for (int index = 0; index < requests.size(); index++) {
+            Request request = requests.get(index);
+            if (request.awaitedRequests != null
+                    && !request.cancelled
+                    && Collections.disjoint(request.awaitedRequests, requests)) {
+                request.sendInput();
+            }
+        }
+    }
+
+    private void finishRequest(Request request, byte kind, long cpuNanos, ByteBuf body) {
         requests.remove(request);
         request.input.release();
         request.cpuNanos = cpuNanos;
         if (request.thread.state == State.DETACHED) {
             // Without privileges its priority cannot be raised again.
             threads.remove(request.thread);
-            connection.close();
+            request.thread.connection.close();
             detachOverdueRequests();
             applyStates();
             return;
@@ -274,6 +297,15 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         /** Whether it holds a slot, or is detached and has an idle one. */
         boolean running;
 
+        boolean cancelled;
+
+        /** Whether the process has held a cancelled request since this one was last sent. */
+        boolean overlapsCancelled;
+
+        /** Null unless this request has run out of memory, and waits for these cancelled ones to end. */
+        @Nullable
+        List<Request> awaitedRequests;
+
         private long changeNanos;
         private long earlierRunNanos;
         long cpuNanos;
@@ -284,6 +316,16 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
             this.thread = thread;
             this.input = input;
             this.completion = completion;
+        }
+
+        void sendInput() {
+            awaitedRequests = null;
+            overlapsCancelled = false;
+            for (int index = 0; index < requests.size(); index++) {
+                overlapsCancelled |= requests.get(index).cancelled;
+            }
+            thread.requestNumber++;
+            thread.connection.writeFrame(ModelProtocol.REQUEST, input.retainContents());
         }
 
         boolean isOverdue() {
@@ -348,9 +390,21 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         @Override
         public void cancel() {
+            cancelled = true;
+            if (awaitedRequests != null) {
+                context.loop().execute(this::finishWaiting);
+                return;
+            }
+            requests.forEach(request -> request.overlapsCancelled = true);
             sendControlFrame(ModelProtocol.CANCEL);
             input.reduceToChecksum();
             context.loop().schedule(LIMITS.cancelTimeoutNanos(), this::checkCancelled);
+        }
+
+        private void finishWaiting() {
+            if (requests.contains(this)) {
+                onReply(thread.connection, ModelProtocol.OUT_OF_MEMORY, cpuNanos, Unpooled.EMPTY_BUFFER);
+            }
         }
 
         private void checkCancelled() {
