@@ -72,6 +72,7 @@ final class Program {
         environment.put("MODELPOOL_SOCKET", socket.toString());
         environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
         SecretFiles.denyAccess();
+        ProtectedFiles.denyChanges(homeDirectory.resolve(".."));
         // This process must outlive the worker in order to kill the tree.
         Linux.setParentDeathSignal(0);
         process = builder.start();

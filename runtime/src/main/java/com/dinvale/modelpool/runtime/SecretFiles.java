@@ -1,43 +1,26 @@
 package com.dinvale.modelpool.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.dinvale.modelpool.api.Libc;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Keeps a model's program from reading the worker's secrets, with Landlock: its key files, and its process
- * in {@code /proc}. Landlock only has rules that allow, so there is one for everything beside the path to each file.
+ * in {@code /proc}.
  * A program also loses the capabilities that bypass Landlock, or that let it write to its read-only files.
  */
 public final class SecretFiles {
-    private static final String PROPERTY = "modelpool.secretFiles";
-
-    private static final int SYS_CREATE_RULESET = 444;
-    private static final int SYS_ADD_RULE = 445;
-    private static final int SYS_RESTRICT_SELF = 446;
-    private static final int RULE_PATH_BENEATH = 1;
-    private static final long ACCESS_READ_FILE = 1 << 2;
-
-    /** Moving a file to another directory, which a ruleset denies unless it has this right (Linux 5.19). */
-    private static final long ACCESS_REFER = 1 << 13;
+    private static final PathsProperty PROPERTY = new PathsProperty("modelpool.secretFiles");
 
     private static final int PR_SET_NO_NEW_PRIVS = 38;
-    private static final int O_PATH = 0x200000;
     private static final int CAPABILITY_VERSION = 0x20080522;
 
     /** CHOWN, DAC_READ_SEARCH, FOWNER, KILL, SETGID, SETUID, NET_BIND_SERVICE, IPC_LOCK and SYS_NICE. */
@@ -48,20 +31,17 @@ public final class SecretFiles {
 
     /** Returns the JVM option that tells a model process about {@code files}. */
     public static String formatJavaOption(List<Path> files) {
-        return "-D" + PROPERTY + "="
-                + files.stream().map(file -> file.toAbsolutePath().toString()).collect(Collectors.joining("\n"));
+        return PROPERTY.formatJavaOption(files);
     }
 
     /** Restricts the calling thread and what it starts from now on. Throws if a secret is still readable. */
     static void denyAccess() throws IOException {
-        List<Path> secrets = new ArrayList<>();
-        for (String file : System.getProperty(PROPERTY, "").lines().toList()) {
-            secrets.add(Path.of(file).toFile().getCanonicalFile().toPath());
-        }
+        List<Path> secrets = PROPERTY.listCanonicalPaths();
         dropCapabilities();
         // Landlock hides other processes without a rule, and rules in /proc would hide the program's own.
-        boolean hasLandlock = enterDomain(
-                secrets.stream().filter(file -> !file.startsWith("/proc")).toList());
+        boolean hasLandlock = Landlock.denyReads(
+                secrets.stream().filter(file -> !file.startsWith("/proc")).toList(),
+                List.of(Path.of("").toRealPath()));
         for (Path secret : secrets) {
             if (isReadable(secret)) {
                 throw new IOException(
@@ -96,45 +76,5 @@ public final class SecretFiles {
                 throw new IOException("cannot drop the capabilities of the program");
             }
         }
-    }
-
-    /** Returns false if the kernel lacks Landlock. */
-    private static boolean enterDomain(List<Path> secrets) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment attributes = arena.allocateFrom(JAVA_LONG, ACCESS_READ_FILE | ACCESS_REFER);
-            int ruleset = (int) callKernel(SYS_CREATE_RULESET, attributes.address(), attributes.byteSize());
-            if (ruleset < 0) {
-                return false;
-            }
-            allowTree(ruleset, Path.of("/"), secrets, arena);
-            allowTree(ruleset, Path.of("").toRealPath(), secrets, arena);
-            boolean restricted = callKernel(SYS_RESTRICT_SELF, ruleset) == 0;
-            Linux.closeDescriptor(ruleset);
-            if (!restricted) {
-                throw new IOException("landlock_restrict_self failed");
-            }
-            return true;
-        }
-    }
-
-    private static void allowTree(int ruleset, Path path, List<Path> secrets, Arena arena) {
-        if (secrets.stream().anyMatch(secret -> secret.startsWith(path))) {
-            Stream.of(Objects.requireNonNullElse(path.toFile().listFiles(), new File[0]))
-                    .forEach(child -> allowTree(ruleset, child.toPath(), secrets, arena));
-        } else if (!Files.isSymbolicLink(path)) {
-            long name = arena.allocateFrom(path.toString()).address();
-            int descriptor = Libc.callFunction(Libc.findFunction("open"), name, O_PATH, 0, 0);
-            // The fields allowed_access and parent_fd of struct landlock_path_beneath_attr.
-            MemorySegment rule = arena.allocate(JAVA_LONG, 2);
-            rule.set(JAVA_LONG, 0, ACCESS_READ_FILE | (Files.isDirectory(path, NOFOLLOW_LINKS) ? ACCESS_REFER : 0));
-            rule.set(JAVA_INT, Long.BYTES, descriptor);
-            // A path that has vanished gets no rule.
-            long _ = callKernel(SYS_ADD_RULE, ruleset, RULE_PATH_BENEATH, rule.address());
-            Linux.closeDescriptor(descriptor);
-        }
-    }
-
-    private static long callKernel(long... numberAndArguments) {
-        return Libc.callWithArguments(Libc.findFunction("syscall"), numberAndArguments);
     }
 }

@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.WorkerReport;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.artifact.transfer.WorkerArtifacts;
 import com.dinvale.modelpool.core.residency.WorkerCore;
+import com.dinvale.modelpool.runtime.ProtectedFiles;
 import com.dinvale.modelpool.runtime.SecretFiles;
 import com.dinvale.modelpool.transport.IoLoops;
 import com.dinvale.modelpool.transport.NodeLoop;
@@ -27,6 +28,7 @@ import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -163,7 +165,20 @@ public final class WorkerNode implements RunningNode {
                                 : Path.of("/proc/" + ProcessHandle.current().pid() + "/environ"))
                 .filter(Objects::nonNull)
                 .toList();
-        return Stream.concat(Stream.of(SecretFiles.formatJavaOption(secretFiles)), settings.modelJavaOptions().stream())
+        List<Path> protectedPaths = new ArrayList<>(secretFiles);
+        protectedPaths.add(node.dataDirectory());
+        if (credentials != null) {
+            protectedPaths.add(credentials.getDirectory());
+        }
+        Stream.of("modelpool.home", "modelpool.cache", "java.home")
+                .map(System::getProperty)
+                .filter(Objects::nonNull)
+                .forEach(directory -> protectedPaths.add(Path.of(directory)));
+        return Stream.concat(
+                        Stream.of(
+                                SecretFiles.formatJavaOption(secretFiles),
+                                ProtectedFiles.formatJavaOption(protectedPaths)),
+                        settings.modelJavaOptions().stream())
                 .toList();
     }
 

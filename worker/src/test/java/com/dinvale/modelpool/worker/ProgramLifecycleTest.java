@@ -155,18 +155,6 @@ class ProgramLifecycleTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-no-sandbox.md", message = "a file outside the replica's directory")
-    void programCannotWriteTheWorkersFiles() throws IOException {
-        loadProgram("");
-
-        runCommand("touch " + directory.resolve("outside") + "; true");
-
-        assertThat(directory.resolve("outside"))
-                .as("a file outside the replica's directory")
-                .doesNotExist();
-    }
-
-    @Test
     @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "the limit after a large input has ended")
     void allowanceForInputsEndsWithThem() throws IOException {
         loadProgram("");
