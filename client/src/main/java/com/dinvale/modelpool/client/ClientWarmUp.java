@@ -13,7 +13,10 @@ import java.util.function.Function;
  * result without outputs (journal/java-client-start.md).
  */
 final class ClientWarmUp {
-    static final Duration DEFAULT_TIME_LIMIT = Duration.ofSeconds(2);
+    static final Duration DEFAULT_TIME_LIMIT = Duration.ofSeconds(10);
+
+    /** Ends the warm-up at a gateway that does not answer. */
+    private static final long ROUND_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int ROUND_COUNT = 200;
     private static final int CALLS_PER_ROUND = 16;
@@ -29,7 +32,7 @@ final class ClientWarmUp {
         sender.apply(createRequest(1)).join();
         for (int roundIndex = 0; roundIndex < ROUND_COUNT; roundIndex++) {
             long remainingNanos = endNanos - System.nanoTime();
-            if (remainingNanos <= 0 || !runRound(sender, remainingNanos)) {
+            if (remainingNanos <= 0 || !runRound(sender, Math.min(remainingNanos, ROUND_TIMEOUT_NANOS))) {
                 return false;
             }
         }

@@ -237,7 +237,7 @@ public final class ModelPoolClient implements AutoCloseable {
 
         /**
          * Sets how long the first client of a process may warm up on health calls; zero turns that off. Without it, the
-         * first calls are slow. Default: 2 s.
+         * first calls are slow. Default: 10 s.
          */
         public Builder setWarmupLimit(Duration limit) {
             warmUpLimit = limit;

@@ -640,6 +640,8 @@ class ProxyTest {
                 throw new UncheckedIOException(e);
             }
         });
+        assertThat(first.arrivals.getLast().headers().contains("modelpool-elapsed"))
+                .isTrue();
     }
 
     @Test

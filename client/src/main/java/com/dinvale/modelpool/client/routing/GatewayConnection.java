@@ -253,9 +253,11 @@ final class GatewayConnection extends BatchingHttp2Handler {
         startWaiting();
         exchange.streamId = streamId;
         exchanges.put(streamId, exchange);
-        encoder().writeHeaders(context, streamId, headers, 0, !body.isReadable(), context.newPromise());
-        if (body.isReadable()) {
-            encoder().writeData(context, streamId, body.retainedSlice(), 0, true, context.newPromise());
+        // A write that fails at once ends the call, which releases the body.
+        ByteBuf data = body.isReadable() ? body.retainedSlice() : null;
+        encoder().writeHeaders(context, streamId, headers, 0, data == null, context.newPromise());
+        if (data != null) {
+            encoder().writeData(context, streamId, data, 0, true, context.newPromise());
         }
         if (streamId > MAX_STREAM_ID) {
             retire("stream ids exhausted");

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,8 @@ final class GatewayDiscovery {
     private final Gateway.Context context;
     private final GatewaySelector selector;
     private final Map<Address, Member> members = new LinkedHashMap<>();
+    /** Former members whose calls are still in progress. */
+    private final List<Gateway> removedGateways = new ArrayList<>();
     /** Apart from that of the calls, which must not be able to stop discovery. */
     private final BufferBudget budget = new BufferBudget(MAX_DIRECTORY_BYTES);
 
@@ -78,7 +81,8 @@ final class GatewayDiscovery {
 
     /** Returns whether any connection awaits an answer. */
     boolean checkSilence() {
-        boolean waiting = false;
+        removedGateways.removeIf(gateway -> !gateway.checkSilence());
+        boolean waiting = !removedGateways.isEmpty();
         for (Member member : members.values()) {
             waiting |= member.gateway.checkSilence();
         }
@@ -208,6 +212,7 @@ final class GatewayDiscovery {
         members.remove(member.gateway.getAddress());
         selector.removeGateway(member.gateway);
         member.gateway.remove();
+        removedGateways.add(member.gateway);
         if (member.cancelPoll != null) {
             member.cancelPoll.run();
         }

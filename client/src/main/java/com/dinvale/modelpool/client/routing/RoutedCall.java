@@ -25,6 +25,8 @@ final class RoutedCall {
     private static final AsciiString ONE = AsciiString.cached("1");
     private static final Set<String> INTERMEDIARY_STATUSES = Set.of("502", "503", "504");
 
+    private static final long MIN_REPORTED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     /** What the calls of a lane share. */
     record Context(
             EventLoop loop,
@@ -161,14 +163,18 @@ final class RoutedCall {
 
     private void sendAttempt(Selection selection) {
         boolean duplicate = possiblyExecuted || !attempts.isEmpty();
-        List<AsciiString> fields = new ArrayList<>(request.fields().size() + 4);
+        List<AsciiString> fields = new ArrayList<>(request.fields().size() + 6);
         fields.addAll(request.fields());
         // The gateway applies the model's deadline itself, and may know a newer one. Only a retry has less time.
         long timeoutNanos = attemptCount > 0 && model.profile.isKnown() ? getTimeoutNanos() : request.timeoutNanos();
+        long elapsedNanos = System.nanoTime() - request.startNanos();
+        if (context.settings().enforceModelDeadlines() && elapsedNanos >= MIN_REPORTED_NANOS) {
+            fields.add(WireHeaders.ELAPSED);
+            fields.add(new AsciiString(HeaderValues.formatTimeout(elapsedNanos)));
+        }
         if (timeoutNanos != GatewayRequest.NO_TIMEOUT) {
             fields.add(WireHeaders.TIMEOUT);
-            fields.add(new AsciiString(
-                    HeaderValues.formatTimeout(timeoutNanos - (System.nanoTime() - request.startNanos()))));
+            fields.add(new AsciiString(HeaderValues.formatTimeout(timeoutNanos - elapsedNanos)));
         }
         if (duplicate) {
             fields.add(WireHeaders.DUPLICATE);

@@ -18,6 +18,9 @@ public final class WireHeaders {
     /** Marks a request that another gateway may have admitted already. */
     static final AsciiString DUPLICATE = AsciiString.cached("modelpool-duplicate");
 
+    /** How much of the model's deadline has passed before the request was sent, in the format of {@link #TIMEOUT}. */
+    static final AsciiString ELAPSED = AsciiString.cached("modelpool-elapsed");
+
     private static final AsciiString REASON = AsciiString.cached(Outcome.REASON_HEADER);
 
     private WireHeaders() {}

@@ -46,7 +46,8 @@ final class BackendCall implements InferenceCall<ByteBuf> {
             RequestCodec codec,
             RequestHeaders headers,
             long arrivalNanos,
-            long checkedRevision) {
+            long checkedRevision,
+            boolean repeated) {
         this.call = call;
         this.checkedRevision = checkedRevision;
         this.connection = connection;
@@ -55,9 +56,9 @@ final class BackendCall implements InferenceCall<ByteBuf> {
         modelName = codec.getModelName();
         modelVersion = codec.getModelVersion();
         clientKey = headers.clientKey();
-        duplicate = headers.duplicate();
+        duplicate = headers.duplicate() || repeated;
         needsSignature = codec.needsSignature();
-        timeoutNanos = Math.min(headers.timeoutNanos(), codec.getTimeoutNanos());
+        timeoutNanos = call.getTimeoutNanos();
     }
 
     /** Starts admission; if it is {@code early}, the body is not complete. */

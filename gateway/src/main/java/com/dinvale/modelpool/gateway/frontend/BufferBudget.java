@@ -58,6 +58,28 @@ final class BufferBudget {
         return true;
     }
 
+    /** Replaces a reservation of {@code heldBytes}, which stays if {@code byteCount} does not fit. */
+    synchronized boolean tryReplace(
+            Usage model, ConnectionUsage connection, long heldBytes, long byteCount, boolean critical) {
+        release(model, connection, heldBytes);
+        boolean fits = tryReserve(model, connection, byteCount, critical);
+        if (!fits) {
+            addBytes(model, connection, heldBytes > MAX_SMALL_CALL_BYTES, heldBytes);
+        }
+        return fits;
+    }
+
+    /** Whether {@link #tryReplace} would succeed. */
+    synchronized boolean canReplace(
+            Usage model, ConnectionUsage connection, long heldBytes, long byteCount, boolean critical) {
+        boolean fits = tryReplace(model, connection, heldBytes, byteCount, critical);
+        if (fits) {
+            release(model, connection, byteCount);
+            addBytes(model, connection, heldBytes > MAX_SMALL_CALL_BYTES, heldBytes);
+        }
+        return fits;
+    }
+
     /** Releases exactly one earlier reservation. */
     synchronized void release(Usage model, ConnectionUsage connection, long byteCount) {
         addBytes(model, connection, byteCount > MAX_SMALL_CALL_BYTES, -byteCount);

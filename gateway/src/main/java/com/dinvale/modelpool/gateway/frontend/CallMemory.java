@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.gateway.frontend.FrontendState.ModelAccount;
+import com.dinvale.modelpool.gateway.frontend.codec.Limits;
 import com.dinvale.modelpool.gateway.frontend.codec.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -24,6 +25,9 @@ final class CallMemory {
     private final RequestCodec codec;
     private final int overheadBytes;
     private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+    private @Nullable ByteBuf keptInputs;
+    private long keptInputBytes;
+    private @Nullable DiscardedResult discardedResult;
     private ByteBufAllocator allocator;
     private ModelAccount account;
     private boolean critical;
@@ -125,27 +129,106 @@ final class CallMemory {
         return bufferBytes;
     }
 
-    /** Sets the reservation to {@code byteCount} and the call's objects and texts; returns false if that does not fit. */
+    /** Sets the reservation to {@code byteCount} and the call's objects and texts; if that does not fit, keeps it and returns false. */
     boolean tryReserve(long byteCount) {
-        bufferBytes = byteCount;
         long requiredBytes = byteCount + overheadBytes + codec.getRetainedBytes();
         // A reservation that shrinks a little within its pool stays, because a new one may not fit.
         if (requiredBytes <= reservedBytes
                 && reservedBytes - requiredBytes <= BufferBudget.MAX_SMALL_CALL_BYTES
                 && (requiredBytes > BufferBudget.MAX_SMALL_CALL_BYTES)
                         == (reservedBytes > BufferBudget.MAX_SMALL_CALL_BYTES)) {
+            bufferBytes = byteCount;
             return true;
         }
-        releaseReservation();
-        if (state.budget.tryReserve(account.usage, connection.usage, requiredBytes, critical)) {
+        boolean fits = state.budget.tryReplace(account.usage, connection.usage, reservedBytes, requiredBytes, critical);
+        if (fits) {
             reservedBytes = requiredBytes;
+            bufferBytes = byteCount;
+        }
+        return fits;
+    }
+
+    boolean hasRoom(long byteCount) {
+        return state.budget.canReplace(
+                account.usage,
+                connection.usage,
+                reservedBytes,
+                byteCount + overheadBytes + codec.getRetainedBytes(),
+                critical);
+    }
+
+    /**
+     * Reserves {@code resultBytes}. If they do not fit, returns false, and if the call may then wait for another execution,
+     * {@link #hasDiscardedResult} holds and the buffer is the inputs again.
+     */
+    boolean tryReserveResult(long resultBytes) {
+        releaseDiscardedResult();
+        boolean large = resultBytes > Limits.INLINE_BYTES;
+        if (!large || keptInputBytes > DiscardedResult.MAX_INPUT_BYTES) {
+            releaseKeptInputs();
+        }
+        if (tryReserve(resultBytes + keptInputBytes)) {
             return true;
         }
-        account.exhaustedNanos = connection.getNanos();
+        if (tryReserve(resultBytes)) {
+            releaseKeptInputs();
+            return true;
+        }
+        if (keptInputs != null) {
+            takeBuffer().release();
+            buffer = keptInputs.retain();
+            // If this fails, the earlier reservation stays, which is not smaller.
+            tryReserve(keptInputBytes);
+            discardedResult = DiscardedResult.tryCreate(account.discardedResults, keptInputBytes, resultBytes);
+            releaseKeptInputs();
+        }
         return false;
     }
 
-    /** Whether a reservation for the call's model has failed after {@code startNanos}. */
+    boolean hasDiscardedResult() {
+        return discardedResult != null;
+    }
+
+    boolean tryStartRepeat() {
+        return discardedResult != null && discardedResult.tryStartRepeat(this);
+    }
+
+    private void releaseDiscardedResult() {
+        if (discardedResult != null) {
+            discardedResult.release();
+            discardedResult = null;
+        }
+    }
+
+    /** The reply is final, so the inputs and their part of the reservation are released. */
+    void commitResult() {
+        if (keptInputs != null) {
+            tryReserve(bufferBytes - keptInputBytes);
+            releaseKeptInputs();
+        }
+    }
+
+    /** Shortens the timeouts of the model's slow clients. */
+    void recordExhaustion() {
+        account.exhaustedNanos = connection.getNanos();
+    }
+
+    /** Like {@link #takeBuffer}, but keeps a reference for another execution. */
+    ByteBuf lendInputs() {
+        keptInputs = takeBuffer();
+        keptInputBytes = bufferBytes;
+        return keptInputs.retainedSlice();
+    }
+
+    private void releaseKeptInputs() {
+        keptInputBytes = 0;
+        if (keptInputs != null) {
+            keptInputs.release();
+            keptInputs = null;
+        }
+    }
+
+    /** Whether the buffers of the call's model were exhausted after {@code startNanos}. */
     boolean wasExhaustedSince(long startNanos) {
         long exhaustedNanos = account.exhaustedNanos;
         return exhaustedNanos != 0 && exhaustedNanos - startNanos > 0;
@@ -160,6 +243,8 @@ final class CallMemory {
 
     /** Releases the buffer and the reservation, now or when the submitted step has ended. No completion runs afterwards. */
     void release() {
+        releaseDiscardedResult();
+        releaseKeptInputs();
         if (stepSubmitted) {
             released = true;
         } else {

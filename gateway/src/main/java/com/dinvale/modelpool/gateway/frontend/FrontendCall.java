@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.gateway.frontend;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.dinvale.modelpool.api.Durations;
@@ -37,12 +38,18 @@ import org.slf4j.LoggerFactory;
 abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
+    private static final int MAX_REPEATS = 3;
+    private static final long BUFFER_POLL_NANOS = MILLISECONDS.toNanos(10);
+    /** A client's timer starts earlier than the gateway's, so a cancellation this close to the deadline is a missed one. */
+    private static final long MAX_TIMER_SKEW_NANOS = MILLISECONDS.toNanos(10);
 
     private enum Phase {
         RECEIVING,
         READING_HEAD,
         AWAITING_ADMISSION,
         PROCESSING,
+        /** The result found no buffer and was discarded. The request runs again once there is room. */
+        AWAITING_BUFFER,
         /** The policy forbids the call, and the routing loop checks whether that policy is current. */
         CONFIRMING_DENIAL,
         /** The terminal reply has been passed to the connection. */
@@ -80,6 +87,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private Scheduler.@Nullable Timer stepTimer;
     private boolean admitted;
     private boolean classified;
+    private int repeatCount;
 
     FrontendCall(ClientConnection connection, RequestCodec codec, RequestHeaders headers) {
         this.connection = connection;
@@ -172,7 +180,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void startBackendCall(boolean early) {
-        BackendCall started = new BackendCall(this, connection, codec, headers, arrivalNanos, policyRevision);
+        BackendCall started =
+                new BackendCall(this, connection, codec, headers, arrivalNanos, policyRevision, repeatCount > 0);
         backendCall = started;
         started.start(early);
     }
@@ -254,7 +263,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         if (backendCall == null) {
             startBackendCall(false);
         } else {
-            backendCall.limitTimeout(codec.getTimeoutNanos());
+            backendCall.limitTimeout(getTimeoutNanos());
             decodeIfAdmitted();
         }
     }
@@ -272,7 +281,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     final void onAdmitted(BackendCall source, @Nullable ModelSignature signature) {
-        if (source.equals(backendCall)) {
+        if (source.equals(backendCall) && repeatCount > 0) {
+            source.submitInputs(repeatCount < MAX_REPEATS ? memory.lendInputs() : memory.takeBuffer());
+        } else if (source.equals(backendCall)) {
             codec.setSignature(signature);
             admitted = true;
             if (isCritical()) {
@@ -296,7 +307,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private void submitInputs() {
         // Shared contents keep the whole body allocated, so the reservation never shrinks here.
         if (reserveOrRefuse(Math.max(memory.getBuffer().readableBytes(), memory.getReservedBytes()))) {
-            Objects.requireNonNull(backendCall).submitInputs(memory.takeBuffer());
+            Objects.requireNonNull(backendCall).submitInputs(memory.lendInputs());
         }
     }
 
@@ -312,7 +323,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     final void onResult(String digest, ByteBuf outputs, CallTrace backendTrace) {
         backendCall = null;
         setTrace(backendTrace);
-        if (hasReplied() || !reserveOrRefuse(outputs.readableBytes())) {
+        if (hasReplied() || !reserveForResult(outputs.readableBytes())) {
             outputs.release();
             return;
         }
@@ -323,6 +334,53 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
             connection.recordCall(isCritical(), outputs.readableBytes());
         }
         runStep(Step.ENCODE_REPLY, isBufferSmall());
+    }
+
+    /** Returns false if {@code resultBytes} do not fit; the call then waits for them, or has ended. */
+    private boolean reserveForResult(long resultBytes) {
+        if (memory.tryReserveResult(resultBytes)) {
+            return true;
+        }
+        if (memory.hasDiscardedResult()) {
+            phase = Phase.AWAITING_BUFFER;
+            scheduleStepTimer(BUFFER_POLL_NANOS, this::repeatIfBufferIsFree);
+        } else {
+            refuseForMemory();
+        }
+        return false;
+    }
+
+    private void repeatIfBufferIsFree() {
+        if (phase != Phase.AWAITING_BUFFER) {
+            return;
+        }
+        long ageNanos = connection.getNanos() - arrivalNanos;
+        long remainingNanos = getTimeoutNanos() - ageNanos;
+        if (remainingNanos <= 2 * BUFFER_POLL_NANOS) {
+            refuseForMemory();
+        } else if (memory.tryStartRepeat()) {
+            repeatCount++;
+            phase = Phase.PROCESSING;
+            startBackendCall(false);
+        } else {
+            if (ageNanos > remainingNanos) {
+                memory.recordExhaustion();
+            }
+            scheduleStepTimer(BUFFER_POLL_NANOS, this::repeatIfBufferIsFree);
+        }
+    }
+
+    private boolean isPossiblyExecuted() {
+        return phase == Phase.PROCESSING || phase == Phase.AWAITING_BUFFER;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if neither the client nor a known model sets a limit. */
+    final long getTimeoutNanos() {
+        return headers.computeTimeoutNanos(codec.getTimeoutNanos(), model);
+    }
+
+    private void scheduleStepTimer(long delayNanos, Runnable task) {
+        stepTimer = connection.getLoop().loop.schedule(delayNanos, () -> connection.execute(task));
     }
 
     private void setTrace(CallTrace backendTrace) {
@@ -337,7 +395,8 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     }
 
     private void writeReply() {
-        if (reserveOrRefuse(memory.getBuffer().capacity())) {
+        if (reserveForResult(memory.getBuffer().capacity())) {
+            memory.commitResult();
             phase = Phase.WRITING;
             reportCall(null);
             // The buffer's reader index shows how far the reply has been written.
@@ -377,21 +436,15 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Replaces the buffer with what {@code next} makes of it, and then continues, unless the call has ended. */
     private void runStep(Step next, boolean inline) {
         step = next;
-        long timeoutNanos = Math.min(
-                Math.min(headers.timeoutNanos(), codec.getTimeoutNanos()),
-                model == null || model.getDeadlineNanos() == 0 ? Long.MAX_VALUE : model.getDeadlineNanos());
+        long timeoutNanos = getTimeoutNanos();
         if (inline) {
             finishStep(memory.runStep(this));
         } else if (!memory.submitStep(this, this::finishStep)) {
             refuseForMemory();
         } else if (timeoutNanos != Long.MAX_VALUE && backendCall == null) {
             // A backend call has a deadline timer of its own.
-            stepTimer = connection
-                    .getLoop()
-                    .loop
-                    .schedule(
-                            timeoutNanos - (connection.getNanos() - arrivalNanos),
-                            () -> connection.execute(() -> failAtDeadline(timeoutNanos)));
+            scheduleStepTimer(
+                    timeoutNanos - (connection.getNanos() - arrivalNanos), () -> failAtDeadline(timeoutNanos));
         }
     }
 
@@ -471,8 +524,9 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     private void refuseForMemory() {
         state.bufferRefusalCount.increment();
+        memory.recordExhaustion();
         refuse(state.createFailure(
-                phase == Phase.PROCESSING ? Reason.DEADLINE : Reason.NO_CAPACITY,
+                isPossiblyExecuted() ? Reason.DEADLINE : Reason.NO_CAPACITY,
                 modelName,
                 "this gateway's buffer limit for the model or the connection is reached"));
     }
@@ -489,7 +543,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** Ends the call because the gateway is about to exit. */
     public final void failForShutdown() {
         refuse(
-                phase == Phase.PROCESSING
+                isPossiblyExecuted()
                         ? state.createFailure(
                                 Reason.DEADLINE, modelName, "no result within this gateway's drain timeout")
                         : state.createDrainingFailure(modelName));
@@ -497,10 +551,18 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
 
     final void onFailure(BackendCall source, Failure failure, CallTrace backendTrace) {
         if (source.equals(backendCall)) {
+            backendCall = null;
+            if (repeatCount > 0 && failure.reason().getOutcome() == Outcome.OVERLOAD) {
+                // An overload promises that the request was never executed.
+                refuse(state.createFailure(
+                        Reason.DEADLINE,
+                        modelName,
+                        "the result found no buffer, and another execution was refused with " + failure.message()));
+                return;
+            }
             if (admitted) {
                 setTrace(backendTrace);
             }
-            backendCall = null;
             refuse(failure);
         }
     }
@@ -542,6 +604,11 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     /** The reply has left the gateway's buffers, or the client has gone. */
     public void close() {
         if (phase != Phase.CLOSED) {
+            if (isPossiblyExecuted()
+                    && connection.getNanos() - arrivalNanos
+                            >= getTimeoutNanos() - Math.min(MAX_TIMER_SKEW_NANOS, getTimeoutNanos() / 10)) {
+                reportCall(Reason.DEADLINE);
+            }
             phase = Phase.CLOSED;
             state.openCallCount.decrementAndGet();
             endBackendCall(null);

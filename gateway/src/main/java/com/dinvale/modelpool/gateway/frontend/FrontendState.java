@@ -33,6 +33,7 @@ final class FrontendState {
         final BufferBudget.Usage usage = new BufferBudget.Usage();
         final CodecThreads.TaskQueue codecTasks = new CodecThreads.TaskQueue();
         final UploadPermits uploadPermits = new UploadPermits();
+        final DiscardedResult.Totals discardedResults = new DiscardedResult.Totals();
         final ReplyCounts replyCounts = new ReplyCounts();
 
         /** When a reservation last failed; 0 if none has. */

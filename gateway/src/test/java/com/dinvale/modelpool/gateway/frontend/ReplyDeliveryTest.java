@@ -4,14 +4,17 @@ import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.api.Reason;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -141,19 +144,58 @@ class ReplyDeliveryTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "results that were discarded")
     void resultsWaitForAClientThatTakesOneAtATime() throws IOException {
-        AtomicInteger replyCount = new AtomicInteger();
-        fixture.frontend.setCallListeners(List.of(_ -> replyCount.incrementAndGet()));
-        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1 << 30, 1)) {
+            List<Integer> streamIds = new ArrayList<>();
             for (int count = 0; count < 30; count++) {
-                client.sendInference(createRequest("expand", new byte[1]));
+                streamIds.add(client.sendInference(createRequest("expand", new byte[1])));
             }
-            fixture.waitUntil("30 replies", () -> replyCount.get() == 30);
-            assertThat(fixture.state.bufferRefusalCount.sum())
-                    .as("results that were discarded")
-                    .isZero();
+            fixture.waitUntil(
+                    "30 executions",
+                    () -> fixture.admissionCount.get() >= 30 && fixture.state.budget.getReservedBytes() > 90 << 20);
+            client.incrementWindow(0, 1 << 30);
+            for (int streamId : streamIds) {
+                assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+                assertThat(fixture.state.budget.getReservedBytes()).isLessThan(97 << 20);
+            }
         }
+        fixture.waitUntilIdle();
+    }
+
+    @Test
+    void callThatFindsNoBufferForItsResultEndsAtItsDeadline() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            for (int count = 0; count < 23; count++) {
+                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
+            }
+            long startNanos = System.nanoTime();
+            assertThat(client.callMethod("ModelInfer", createRequest("expand", new byte[1]), "grpc-timeout", "500m")
+                            .trailers())
+                    .containsEntry("modelpool-reason", "DEADLINE");
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(400));
+        }
+        fixture.waitUntilIdle();
+    }
+
+    @Test
+    void timeThatAProxyHasSpentCountsAgainstTheTimeout() {
+        fixture.send(fixture.createRequest("/v2/models/echo/infer")
+                .header("modelpool-elapsed", "1S")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"parameters\":{\"timeout\":60000000},\"inputs\":[]}")));
+        assertThat(Duration.ofNanos(fixture.lastTimeoutNanos)).hasSeconds(59);
+    }
+
+    @Test
+    void callThatItsClientCancelsAtTheDeadlineCountsAsMissed() throws IOException {
+        List<Reason> reasons = new CopyOnWriteArrayList<>();
+        fixture.frontend.setCallListeners(List.of(call -> reasons.add(call.reason())));
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            client.sendInference(createRequest("hold", new byte[1]), "grpc-timeout", "1n");
+            client.sendInference(createRequest("hold", new byte[1]), "grpc-timeout", "1H");
+            fixture.waitUntil("both calls", () -> fixture.heldReplies.size() == 2);
+        }
+        fixture.waitUntilIdle();
+        assertThat(reasons).containsExactly(Reason.DEADLINE);
     }
 
     @Test

@@ -1,0 +1,53 @@
+package com.dinvale.modelpool.gateway.frontend;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A result that found no buffer, and whose request waits to be executed again. That execution reserves nothing, because
+ * buffers that stay empty meanwhile would displace further results (journal/bug-waiting-results-discarded.md).
+ */
+final class DiscardedResult {
+    /** With more inputs waiting, the largest result would not fit beside them. */
+    static final long MAX_INPUT_BYTES = 15 << 20;
+
+    /** The discarded results of one model. Thread-safe. */
+    static final class Totals {
+        private final AtomicLong inputBytes = new AtomicLong();
+        private final AtomicLong repeatingBytes = new AtomicLong();
+    }
+
+    private final Totals totals;
+    private final long inputBytes;
+    private final long resultBytes;
+    private boolean repeating;
+
+    private DiscardedResult(Totals totals, long inputBytes, long resultBytes) {
+        this.totals = totals;
+        this.inputBytes = inputBytes;
+        this.resultBytes = resultBytes;
+    }
+
+    /** Returns null if too many inputs of the model are waiting. */
+    static @Nullable DiscardedResult tryCreate(Totals totals, long inputBytes, long resultBytes) {
+        if (totals.inputBytes.addAndGet(inputBytes) > MAX_INPUT_BYTES) {
+            totals.inputBytes.addAndGet(-inputBytes);
+            return null;
+        }
+        return new DiscardedResult(totals, inputBytes, resultBytes);
+    }
+
+    /** Returns whether {@code memory} now has room for the result, beside the others that are being computed again. */
+    boolean tryStartRepeat(CallMemory memory) {
+        repeating = memory.hasRoom(totals.repeatingBytes.addAndGet(resultBytes));
+        if (!repeating) {
+            totals.repeatingBytes.addAndGet(-resultBytes);
+        }
+        return repeating;
+    }
+
+    void release() {
+        totals.inputBytes.addAndGet(-inputBytes);
+        totals.repeatingBytes.addAndGet(repeating ? -resultBytes : 0);
+    }
+}
