@@ -58,6 +58,13 @@ public final class GatewayNode implements RunningNode {
         this.loop = loop;
         this.ioLoops = ioLoops;
         this.settings = settings;
+        Frontend.Settings frontendSettings = new Frontend.Settings(
+                node.getListenAddress(node.httpPort()),
+                node.getListenAddress(settings.grpcPort()),
+                settings.keyMode(),
+                settings.maxConnectionAge());
+        // A gateway that cannot serve must not register.
+        frontendSettings.checkAddresses(node.security());
         spans = settings.exportsSpans() ? new CallSpans(Map.of()) : null;
         Transport transport = new Transport(loop, node.security(), ioLoops);
         coordination = loop.callAndWait(() -> new GatewayCoordination(
@@ -65,14 +72,22 @@ public final class GatewayNode implements RunningNode {
         backend = coordination.getBackend();
         RoutingMetrics metrics = new RoutingMetrics(loop, backend.getRouter());
         Queue<MeterBinder> unboundMeters = new ConcurrentLinkedQueue<>(List.of(coordination, metrics));
+        CompletableFuture<Void> classesLoaded = new CompletableFuture<>();
+        Thread.ofPlatform()
+                .name("warm-up-client")
+                .daemon()
+                .start(() -> WarmUp.runWarmUp(
+                        node.security(),
+                        settings.routing(),
+                        settings.warmUpLimit(),
+                        classesLoaded,
+                        () -> loop.execute(backend::markWarmedUp)));
+        // Until then even a refusal would take longer than a critical deadline, while a closed port refuses at once.
+        classesLoaded.join();
         frontend = Frontend.start(
                 transport,
                 backend,
-                new Frontend.Settings(
-                        node.getListenAddress(node.httpPort()),
-                        node.getListenAddress(settings.grpcPort()),
-                        settings.keyMode(),
-                        settings.maxConnectionAge()),
+                frontendSettings,
                 new GatewayEndpoints(
                         () -> backend.isReady() && !coordination.isEjected(),
                         new DirectoryEndpoint(
@@ -86,14 +101,6 @@ public final class GatewayNode implements RunningNode {
         metrics.setReplyCounts(frontend::getReplyCounts);
         frontend.setCallListeners(createCallListeners());
         loop.execute(() -> coordination.setPeerReturnListener(frontend::rebalanceConnections));
-        Thread.ofPlatform()
-                .name("warm-up-client")
-                .daemon()
-                .start(() -> WarmUp.runWarmUp(
-                        node.security(),
-                        settings.routing(),
-                        settings.warmUpLimit(),
-                        () -> loop.execute(backend::markWarmedUp)));
         LOG.info("gateway serves REST on port {} and gRPC on port {}", frontend.getHttpPort(), frontend.getGrpcPort());
     }
 

@@ -13,7 +13,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,9 +71,25 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         security.checkListener(address);
         Throwable error = listener.bind(address).awaitUninterruptibly().cause();
         if (error != null) {
-            throw new OperationFailedException("cannot listen on " + port.address() + ": " + error.getMessage(), error);
+            throw createBindFailure(port.address(), error);
         }
         portNumber = listener.localAddress().getPort();
+    }
+
+    /** Fails as the constructor would for {@code address}, without accepting a connection. */
+    static void checkAddress(Security security, Address address) {
+        InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+        security.checkListener(resolved);
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.setReuseAddress(true);
+            socket.bind(resolved);
+        } catch (IOException e) {
+            throw createBindFailure(address, e);
+        }
+    }
+
+    private static OperationFailedException createBindFailure(Address address, Throwable cause) {
+        return new OperationFailedException("cannot listen on " + address + ": " + cause.getMessage(), cause);
     }
 
     int getPortNumber() {

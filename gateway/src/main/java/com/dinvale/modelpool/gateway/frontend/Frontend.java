@@ -35,7 +35,13 @@ public final class Frontend implements MeterBinder, AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
     /** After {@code maxConnectionAge}, unless that is zero, a client is asked to reconnect. */
-    public record Settings(Address httpAddress, Address grpcAddress, KeyMode keyMode, Duration maxConnectionAge) {}
+    public record Settings(Address httpAddress, Address grpcAddress, KeyMode keyMode, Duration maxConnectionAge) {
+        /** Fails if the ports could not be opened now. */
+        public void checkAddresses(Security security) {
+            ClientListener.checkAddress(security, httpAddress);
+            ClientListener.checkAddress(security, grpcAddress);
+        }
+    }
 
     final List<HandshakeQueue> handshakeQueues;
     private final FrontendState state;

@@ -33,6 +33,9 @@ public final class WarmUp {
     /** Each batch has one REST request, so this is above the 5,000 calls after which HotSpot's C2 compiles a method. */
     private static final int BATCH_COUNT = 12_000;
 
+    /** These have every kind of request. */
+    private static final int LOADING_BATCH_COUNT = 50;
+
     /** New connections take paths that compiled code must not treat as impossible. */
     private static final int BATCHES_PER_CONNECTION = 250;
 
@@ -56,11 +59,13 @@ public final class WarmUp {
     private final SplittableRandom random = new SplittableRandom();
     private final int maxBatchCount;
     private final long endNanos;
+    private final CompletableFuture<Void> loaded;
     private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
     private int batchCount;
     private int resultCount;
 
-    private WarmUp(Duration timeLimit, int maxBatchCount) {
+    private WarmUp(Duration timeLimit, int maxBatchCount, CompletableFuture<Void> loaded) {
+        this.loaded = loaded;
         this.maxBatchCount = maxBatchCount;
         endNanos = System.nanoTime() + timeLimit.plus(MAX_BACKGROUND_TIME).toNanos();
         for (String model : MODELS) {
@@ -75,23 +80,36 @@ public final class WarmUp {
     }
 
     /**
-     * Calls {@code onReady} once, after {@code timeLimit} at most, and blocks for up to a minute more. Returns the
-     * number of results. A failure is only logged.
+     * Calls {@code onReady} once, after {@code timeLimit} at most, and blocks for up to a minute more. Completes
+     * {@code loaded} by then, as soon as the classes of the request path are loaded. Returns the number of results. A failure
+     * is only logged.
      */
-    public static int runWarmUp(Security security, RoutingOptions options, Duration timeLimit, Runnable onReady) {
-        return runWarmUp(security, options, timeLimit, BATCH_COUNT, onReady);
+    public static int runWarmUp(
+            Security security,
+            RoutingOptions options,
+            Duration timeLimit,
+            CompletableFuture<Void> loaded,
+            Runnable onReady) {
+        return runWarmUp(security, options, timeLimit, BATCH_COUNT, loaded, onReady);
     }
 
     static int runWarmUp(
-            Security security, RoutingOptions options, Duration timeLimit, int maxBatchCount, Runnable onReady) {
+            Security security,
+            RoutingOptions options,
+            Duration timeLimit,
+            int maxBatchCount,
+            CompletableFuture<Void> loaded,
+            Runnable onReady) {
         if (!timeLimit.isPositive()) {
+            loaded.complete(null);
             onReady.run();
             return 0;
         }
         long startNanos = System.nanoTime();
-        WarmUp warmUp = new WarmUp(timeLimit, maxBatchCount);
+        WarmUp warmUp = new WarmUp(timeLimit, maxBatchCount, loaded);
         CompletableFuture<Void> reported = warmUp.ready
                 .completeOnTimeout(true, timeLimit.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(() -> loaded.complete(null))
                 .thenRun(onReady);
         try (NodeLoop loop = new NodeLoop("warm-up", Thread.MIN_PRIORITY);
                 IoLoops ioLoops = IoLoops.startLoops(loop, 0, 1)) {
@@ -148,6 +166,9 @@ public final class WarmUp {
                         client.addCancelledCall(grpcMessages.getFirst());
                     }
                     resultCount += client.exchangeBatch(drawRequest(large ? largeRestRequests : restRequests));
+                    if (batchCount == LOADING_BATCH_COUNT) {
+                        loaded.complete(null);
+                    }
                     if (ready.isDone()) {
                         LockSupport.parkNanos(
                                 Math.min(PAUSE_FACTOR * (System.nanoTime() - batchStartNanos), MAX_PAUSE_NANOS));

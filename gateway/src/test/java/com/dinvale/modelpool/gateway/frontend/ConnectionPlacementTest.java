@@ -7,8 +7,10 @@ import com.dinvale.modelpool.api.proto.inference.ModelInferResponse;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.google.protobuf.ByteString;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,43 @@ class ConnectionPlacementTest {
                 "the connection's move",
                 () -> expectedLoops.contains(
                         fixture.state.connections.iterator().next().getLoop().loop));
+    }
+
+    @Test
+    void largeBodyIsAcknowledgedWithoutDelay() {
+        fixture.postJson("echo", RestProtocolTest.BODY);
+        var config = fixture.state.connections.stream()
+                .map(connection -> connection.channel)
+                .filter(channel -> channel.pipeline().get(RestConnection.class) != null)
+                .findAny()
+                .orElseThrow()
+                .config();
+        config.setOption(EpollChannelOption.TCP_QUICKACK, false);
+        CompletableFuture<Boolean> quickAck = new CompletableFuture<>();
+        // A listener runs before the reply is written, which would make the kernel delay its ACKs again.
+        fixture.frontend.setCallListeners(
+                List.of(_ -> quickAck.complete(config.getOption(EpollChannelOption.TCP_QUICKACK))));
+        fixture.postJson("echo", " ".repeat(40_000) + RestProtocolTest.BODY);
+        assertThat(quickAck).isCompletedWithValue(true);
+    }
+
+    @Test
+    void servesTheConnectionsOf300Proxies() throws IOException {
+        List<RawGrpcClient> clients = new ArrayList<>();
+        try {
+            while (clients.size() < 300 * 8) {
+                clients.add(new RawGrpcClient(fixture.frontend.getGrpcPort()));
+                assertThat(clients.getLast()
+                                .callMethod("ModelInfer", createRequest("echo", SMALL))
+                                .trailers())
+                        .containsEntry("grpc-status", "0");
+            }
+            assertThat(fixture.state.connections.size()).isGreaterThan(clients.size());
+        } finally {
+            for (RawGrpcClient opened : clients) {
+                opened.close();
+            }
+        }
     }
 
     @Test

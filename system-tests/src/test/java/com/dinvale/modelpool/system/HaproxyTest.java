@@ -1,0 +1,106 @@
+package com.dinvale.modelpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The shipped HAProxy configuration, without TLS and health checks, in front of a socket that stands for a failing gateway. */
+class HaproxyTest {
+    /** Too large for HAProxy to repeat. */
+    private static final int BODY_BYTES = 50_000;
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private ServerSocket gateway;
+
+    private Process haproxy;
+
+    @BeforeEach
+    void openGatewayPort() throws IOException {
+        gateway = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        gateway.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        assumeTrue(CommandResult.runCommand(List.of("env", "haproxy", "-v")).exitStatus() == 0);
+    }
+
+    private void startHaproxy(String serverTimeout) throws IOException {
+        String address = "127.0.0.1:" + gateway.getLocalPort();
+        Path file = Files.writeString(
+                directory.resolve("haproxy.cfg"),
+                Files.readString(TestCluster.CHECKOUT.resolve("deploy/haproxy/haproxy.cfg"))
+                        .replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
+                        .replaceAll("g\\d:8000.*", address)
+                        .replaceAll("g\\d:8001.*", address + " proto h2")
+                        .replaceAll("default-server.*|maxconn.*", "")
+                        .replace("global\n", "global\n    maxconn 100\n")
+                        .replace("timeout server 15s", "timeout server " + serverTimeout));
+        haproxy = new ProcessBuilder("haproxy", "-db", "-f", file.toString())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        TestCluster.waitUntil(
+                "HAProxy's sockets",
+                () -> Files.exists(directory.resolve("8000")) && Files.exists(directory.resolve("8001")));
+    }
+
+    @AfterEach
+    void stopHaproxy() {
+        if (haproxy != null) {
+            haproxy.destroyForcibly().onExit().join();
+        }
+    }
+
+    /** Returns the headers and the body of the reply. */
+    private String sendRequest(String socketName, String contentType) {
+        return CommandResult.runCommand(List.of(
+                        "curl",
+                        "--silent",
+                        "--include",
+                        "--noproxy",
+                        "*",
+                        "--http2-prior-knowledge",
+                        "--unix-socket",
+                        directory.resolve(socketName).toString(),
+                        "--header",
+                        "content-type: " + contentType,
+                        "--data",
+                        "x".repeat(BODY_BYTES),
+                        "http://localhost/v2/models/model/infer"))
+                .output();
+    }
+
+    @Test
+    void restRequestAtAKilledGatewayGetsAFallback() throws IOException {
+        startHaproxy("10m");
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8000", "application/json"), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            connection.getInputStream().skipNBytes(BODY_BYTES);
+        }
+        assertThat(reply.join()).startsWith("HTTP/2 504").contains("modelpool-outcome: fallback", "\"DEADLINE: ");
+    }
+
+    @Test
+    void requestsAtAPausedGatewayGetAFallback() throws IOException {
+        startHaproxy("500ms");
+        assertThat(sendRequest("8000", "application/json"))
+                .startsWith("HTTP/2 504")
+                .contains("modelpool-outcome: fallback");
+        assertThat(sendRequest("8001", "application/grpc"))
+                .startsWith("HTTP/2 200")
+                .contains("modelpool-outcome: fallback", "grpc-status: 4");
+    }
+}
