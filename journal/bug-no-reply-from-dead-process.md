@@ -2,10 +2,14 @@
 
 **Found by** the soak benchmark ([soak.md](soak.md)).
 
-**Symptom.** 1,087 to 1,552 of about 686,000 direct requests had no terminal reply. A proxy's clients have none when the proxy fails.
+**Symptom.** 1,087 to 1,552 of about 686,000 direct requests had no terminal reply, and 13 of 11,869 behind HAProxy. A proxy's clients have none when the proxy fails.
 
 **Cause.** A reply can come only over the client's TCP connection, whose state and TLS keys are in the failed process.
 
-**Fix.** None is possible in a server. Another process could answer only by holding the connection, and would then fail in the same way. Only the caller's own process can end every call, which the Java client does; the proxy narrows the fault to the caller's host. Planned stops lose no reply ([bug-sigterm-resets-idle-connections.md](bug-sigterm-resets-idle-connections.md)).
+**No fix is possible.** Some process holds the other end of that connection. Until it is killed, an execution in which it is killed and one in which it lives are the same to it. The second needs the result, so it cannot have sent a fallback; afterwards it sends nothing. A second process that shared the socket and the keys would be lost with the same machine or link. Only the caller's own process can end every call, which the Java client does; the proxy narrows the fault to the caller's host.
 
-**Test.** Both tests of `KilledServerTest` are expected to fail.
+**Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now repeats a request that fits its buffer, and otherwise answers `DEADLINE`. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so a call above 16 KiB still ends as `UNAVAILABLE`. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway.
+
+**Cost.** A local connection for each REST request, and 3,072 clients on each port. HAProxy's fallback does not name the model's, and a repeat can get an overload although the dead gateway had started it.
+
+**Test.** `HaproxyTest`. Both tests of `KilledServerTest` are expected to fail.

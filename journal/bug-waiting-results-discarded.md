@@ -1,4 +1,4 @@
-# Large results that wait for the proxy are discarded before their deadline (open)
+# Large results that waited for the proxy were discarded before their deadline
 
 **Found by** a model-run independent check.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A worker sends a result unasked. A gateway holds 96 MiB per connection and model, and must drop what exceeds that.
 
-**Fix.** None. Results would have to wait on their workers, which needs flow control for each result on the links.
+**Fix.** The call keeps its inputs, waits until the result would fit, and is executed again as a duplicate (`DiscardedResult`). Results that waited on their workers would need a new link protocol, and a slow client would fill the workers' memory. Reserving the buffer during the second execution would displace first results, and so cause ever more repeats.
 
-**Test.** `ReplyDeliveryTest.resultsWaitForAClientThatTakesOneAtATime` is expected to fail.
+**Cost.** Such a request is computed up to four times. A slow reader is cut off only after half of a waiting call's deadline. The inputs that may wait are limited to 15 MiB per model.
+
+**Test.** `ReplyDeliveryTest.resultsWaitForAClientThatTakesOneAtATime` and `callThatFindsNoBufferForItsResultEndsAtItsDeadline`.

@@ -225,7 +225,7 @@ the reply, and that BBR takes this for a slow link and paces a later body accord
 | BBR; `TCP_QUICKACK` for large bodies (e07c0b6) | 25 of 20,900; 0. The p99.9 was 94 and 51 ms |
 
 Setting it for every read would add a system call and a packet to each 2 KiB request. Connections with only bodies of 6 to 32 KiB were not
-measured. No test covers the option, because its effect shows only in timing.
+measured. `ConnectionPlacementTest.largeBodyIsAcknowledgedWithoutDelay` checks the socket's option; its effect shows only in timing.
 
 ## Traps
 

@@ -68,6 +68,8 @@ class HaproxyTest {
         return CommandResult.runCommand(List.of(
                         "curl",
                         "--silent",
+                        "--max-time",
+                        "30",
                         "--include",
                         "--noproxy",
                         "*",

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** What the connections of one front end share, across its event loops. Thread-safe. */
 final class FrontendState {
     static final int MAX_REST_CONNECTIONS = 8192;
-    static final int MAX_GRPC_CONNECTIONS = 2048;
+    static final int MAX_GRPC_CONNECTIONS = 8192;
 
     /** One model's share of the buffers, the codec threads and the early admissions, and its replies. */
     static final class ModelAccount {

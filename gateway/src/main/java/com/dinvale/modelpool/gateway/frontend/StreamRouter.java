@@ -29,6 +29,8 @@ final class StreamRouter {
     private static final int MAX_STREAMS = 32768;
 
     private static final int GUARANTEED_STREAMS = 16;
+    /** Bounds the heap that the guaranteed streams take. */
+    private static final int MAX_STREAMS_WITH_GUARANTEED = 2 * MAX_STREAMS;
 
     private final Http2ServerConnection connection;
     private final FrontendState state;
@@ -50,12 +52,14 @@ final class StreamRouter {
                     ReadOnlyHttp2Headers.serverHeaders(false, HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText()));
             return;
         }
-        if (state.openStreamCount.get() > MAX_STREAMS
-                && connection.connection().numActiveStreams() > GUARANTEED_STREAMS) {
+        int streamLimit = connection.connection().numActiveStreams() > GUARANTEED_STREAMS
+                ? MAX_STREAMS
+                : MAX_STREAMS_WITH_GUARANTEED;
+        if (state.openStreamCount.get() > streamLimit) {
             state.bufferRefusalCount.increment();
             connection.getClient().recordRefusalRead(true);
             Failure refusal =
-                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + MAX_STREAMS + " open streams");
+                    state.createFailure(Reason.NO_CAPACITY, "", "this gateway has " + streamLimit + " open streams");
             if (rest) {
                 connection.writeRestFailure(stream, refusal);
             } else {

@@ -56,18 +56,19 @@ class ConnectionPlacementTest {
     @Test
     void largeBodyIsAcknowledgedWithoutDelay() {
         fixture.postJson("echo", RestProtocolTest.BODY);
-        var config = fixture.state.connections.stream()
+        var restChannel = fixture.state.connections.stream()
                 .map(connection -> connection.channel)
                 .filter(channel -> channel.pipeline().get(RestConnection.class) != null)
                 .findAny()
-                .orElseThrow()
-                .config();
+                .orElseThrow();
+        var config = restChannel.config();
         config.setOption(EpollChannelOption.TCP_QUICKACK, false);
         CompletableFuture<Boolean> quickAck = new CompletableFuture<>();
         // A listener runs before the reply is written, which would make the kernel delay its ACKs again.
         fixture.frontend.setCallListeners(
                 List.of(_ -> quickAck.complete(config.getOption(EpollChannelOption.TCP_QUICKACK))));
         fixture.postJson("echo", " ".repeat(40_000) + RestProtocolTest.BODY);
+        restChannel.close();
         assertThat(quickAck).isCompletedWithValue(true);
     }
 
