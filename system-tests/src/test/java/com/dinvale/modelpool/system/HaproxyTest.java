@@ -3,6 +3,7 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -47,6 +48,7 @@ class HaproxyTest {
                         .replaceAll("g\\d:8001.*", address + " proto h2")
                         .replaceAll("default-server.*|maxconn.*", "")
                         .replace("global\n", "global\n    maxconn 100\n")
+                        .replace("timeout connect 500ms", "timeout connect 10m")
                         .replace("timeout server 15s", "timeout server " + serverTimeout));
         haproxy = new ProcessBuilder("haproxy", "-db", "-f", file.toString())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -96,13 +98,21 @@ class HaproxyTest {
     }
 
     @Test
-    void requestsAtAPausedGatewayGetAFallback() throws IOException {
+    void restRequestAtAPausedGatewayGetsAFallback() throws IOException {
         startHaproxy("500ms");
         assertThat(sendRequest("8000", "application/json"))
                 .startsWith("HTTP/2 504")
                 .contains("modelpool-outcome: fallback");
-        assertThat(sendRequest("8001", "application/grpc"))
-                .startsWith("HTTP/2 200")
-                .contains("modelpool-outcome: fallback", "grpc-status: 4");
+    }
+
+    @Test
+    void grpcCallAtAPausedGatewayGetsAFallback() throws IOException {
+        startHaproxy("500ms");
+        var reply = CompletableFuture.supplyAsync(
+                () -> sendRequest("8001", "application/grpc"), Thread::startVirtualThread);
+        try (Socket connection = gateway.accept()) {
+            connection.getOutputStream().write(new byte[] {0, 0, 0, Http2FrameTypes.SETTINGS, 0, 0, 0, 0, 0});
+            assertThat(reply.join()).startsWith("HTTP/2 200").contains("modelpool-outcome: fallback", "grpc-status: 4");
+        }
     }
 }
