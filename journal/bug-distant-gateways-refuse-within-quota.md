@@ -2,10 +2,21 @@
 
 **Found by:** A review of the journal and the docs against the promises.
 
-**How it showed:** In virtual time, bursts of 200 at a round trip of 30 ms lose 2.6 points.
+**How it showed:** In virtual time, bursts of 200 at a round trip of 30 ms lose 2.6 points. At 0.3 ms, 7 of the 24
+experiments lose 0.16 to 0.59 points, where 0.2.1 stayed within 0.1.
 
 **Cause:** Tokens are in another bucket or in escrow, and a request waits at most 60 ms for them.
 
-**Fix:** Open. Nothing was tried beyond quota-simplification.md and quota-partial-loans.md.
+**Fix:** Open. These attempts failed (seed 1):
 
-**Test:** `QuotaAccuracyTest.distantGatewaysRefuseBurstsAsOneCentralBucketWould` is expected to fail.
+| Change | Worst of the 7 | At 30 ms | Why it was not kept |
+|---|---|---|---|
+| None | 0.59 | 2.58 | |
+| Whole loans for 8 refill times instead of 1 | 0.46 | 2.03 | Lenders depend on the aggregator 8 times as long after a burst |
+| A shortage at 1/8 of the bucket instead of 1/4 | 0.59 | 2.53 | Brings surges within 0.1, but fails every case of `QuotaStallTest` |
+| A backoff of 0.03 refill times instead of 0.125 | 0.58 | 2.58 | No gain |
+| A hold of 40, a shortage at 1/16, that backoff, no noise allowance, and lenders keep nothing | 0.84 | 1.97 | Five of the 7 are within 0.1, but 40 gateways get worse |
+
+The tests have the limits of 0.2.1 again wherever they are met.
+
+**Test:** Two tests in `QuotaAccuracyTest` and one in `QuotaLoanTest` that name this file are expected to fail.

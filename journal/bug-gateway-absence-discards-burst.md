@@ -10,8 +10,14 @@ were refused.
 **Fix:** For pauses, `SurplusTokens` keeps the tokens that a bucket loses with its capacity. They decrease at the quota's
 whole rate, the fastest at which the others can fill that capacity, so the bound holds. Without the decrease, the simulator's
 checker reports a violation. They are discarded if the quota changes or the gateway skips a revision, which could hide such a
-change.  **Open:** a restart, and an absence in which the gateway skips a revision; a simulated pause of 100 s also lost
-them. A handover in a drain, which the peers would have to hold and hand back, was not tried. After a crash nobody knows
-whether the tokens were spent.
+change.
 
-**Test:** `QuotaContinuityTest`; `restartedGatewayKeepsItsPartOfAnUnspentBurst` is expected to fail.
+A draining gateway sends its tokens to a peer's surplus (`TokenHandover`), and a lender sends its surplus to the aggregator.
+That alone admitted 489 of 550: the surplus filled the capacity of a new loan, and the loan's own tokens overflowed. They
+now go to the surplus too.
+
+**Open:** an absence in which the gateway skips a revision, and the part of the surplus that decreases before the restarted
+bucket has filled. **No fix is possible** after a crash: its peers and its disk are the same whether or not the gateway spent
+its tokens in its last millisecond, unless every admission waits for a message or a write.
+
+**Test:** `QuotaContinuityTest`; `crashedGatewayKeepsItsPartOfAnUnspentBurst` is expected to fail.

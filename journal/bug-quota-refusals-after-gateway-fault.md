@@ -10,9 +10,20 @@ pause and its backlog, a gateway admits 8 of 25 new requests.
 **Cause:** (1) to (3): a silent gateway may be cut off and still spending, so its loans and its share are unusable until they
 expire. (4): a backlog cannot be told from new requests.
 
-**Fix:** Open. Nothing was built for (1) to (3): using these tokens earlier breaks the bound under a partition, and lending
-less costs accuracy (quota-partial-loans.md). For (4), a gateway without loans was allowed its own tokens beyond the
-backlog's limit. That still admitted 8 of 25, probably because the backlog makes it the aggregator first.
-quota-pause-backlog.md has earlier attempts.
+**No fix is possible** for (1) and (3) while a gateway admits from its own bucket. The others receive the same messages whether
+it has died, or is cut off and spends its tokens until its loans and its lease end. Admitting in the first case breaks P3's
+bound in the second. Only a majority's round trip for every request would leave no token with one gateway.
+
+**Attempts**, each in virtual time, and none kept:
+
+| For | Change | Result |
+|---|---|---|
+| (1) | Loans of 250 ms and tokens of 100 ms, instead of 650 and 250 | 170 of 200. Beside a gateway of 0.3.0, which uses a loan for longer, it would break the bound |
+| (2) | Under low pressure, a lender keeps at least 4 tokens | 17 refusals in 1,000 faults instead of 18 |
+| (4) | Own tokens beyond the backlog's limit | Still 8 of 25 |
+| (4) | That, and a limit of half the nominal share even while the share is suspended | 13 of 25 |
+| (4) | A limit of the whole nominal share | 23 of 25, but the other of two gateways refuses 12 requests in 3,000 faults |
+
+quota-partial-loans.md and quota-pause-backlog.md have earlier ones.
 
 **Test:** Four tests in `QuotaContinuityTest` that name this file are expected to fail.

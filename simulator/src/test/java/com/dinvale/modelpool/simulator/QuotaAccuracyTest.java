@@ -9,6 +9,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class QuotaAccuracyTest {
+    /** See journal/bug-distant-gateways-refuse-within-quota.md. */
+    private static final List<String> LESS_ACCURATE_NAMES = List.of(
+            "on and off, 0.4 s period",
+            "bursts of 200",
+            "burst 10, rate 40",
+            "rate 0.5",
+            "burst 1",
+            "two gateways",
+            "40 gateways, 109%");
+
     static List<QuotaExperiment> listExperiments() {
         return QuotaExperiment.STANDARD_SET;
     }
@@ -18,8 +28,19 @@ class QuotaAccuracyTest {
     void gatewaysRefuseAsOneCentralBucketWould(QuotaExperiment experiment) {
         QuotaExperiment.Result result = experiment.runExperiment(1, 300_000);
 
-        assertThat(result.getExcessRefusalPoints()).isBetween(-0.1, 1.0);
+        assertThat(result.getExcessRefusalPoints())
+                .isBetween(-0.1, LESS_ACCURATE_NAMES.contains(experiment.name()) ? 1.0 : 0.1);
         assertThat(result.getRefusalP99Nanos()).isLessThan(World.MILLISECOND);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    void smallOrBurstyQuotasAreAsAccurateAsTheOthers() {
+        for (String name : LESS_ACCURATE_NAMES) {
+            assertThat(findExperiment(name).runExperiment(1, 300_000).getExcessRefusalPoints())
+                    .as("excess refusal points of " + name)
+                    .isLessThan(0.1);
+        }
     }
 
     private static QuotaExperiment findExperiment(String name) {
@@ -34,7 +55,7 @@ class QuotaAccuracyTest {
         assertThat(findExperiment("bursts of 200")
                         .runExperiment(1, 30 * World.MILLISECOND)
                         .getExcessRefusalPoints())
-                .isLessThan(3.5);
+                .isLessThan(3);
     }
 
     @Test

@@ -115,7 +115,33 @@ class QuotaContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-gateway-absence-discards-burst.md", message = "admissions after the restart")
+    @ExpectedFailure(journal = "bug-gateway-absence-discards-burst.md", message = "admissions after the crash")
+    void crashedGatewayKeepsItsPartOfAnUnspentBurst() {
+        startPool(1, 600);
+        world.gateways.getLast().killProcess();
+        world.gateways.getLast().startProcess();
+        world.time.advanceBy(15 * SECOND);
+
+        assertThat(sendRequests(world.gateways.subList(0, 1), 550, 2))
+                .as("admissions after the crash")
+                .isEqualTo(550);
+    }
+
+    @Test
+    void rollingRestartKeepsAnUnspentBurstAndItsBound() {
+        startPool(1, 600);
+        for (GatewayNode gateway : world.gateways) {
+            gateway.terminateProcess();
+            world.time.advanceBy(2 * SECOND);
+            assertThat(gateway.isRunning()).isFalse();
+            gateway.startProcess();
+            world.time.advanceBy(3 * SECOND);
+        }
+
+        assertThat(sendRequests(world.gateways, 1000, 2)).isBetween(550, 602);
+    }
+
+    @Test
     void restartedGatewayKeepsItsPartOfAnUnspentBurst() {
         startPool(1, 600);
         GatewayNode restarted = world.gateways.getLast();

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.simulator.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.core.quota.QuotaManager;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.ArrayList;
 import java.util.function.Supplier;
@@ -159,6 +160,16 @@ class QuotaLoanTest {
     @ParameterizedTest
     @ValueSource(ints = {300, 600, 750, 850, 900})
     void surgesFromASteadyRateFindAsManyTokensAsInOneCentralBucket(int steadyRate) {
+        assertThat(measureExcessOfSurges(steadyRate)).isLessThan(steadyRate == 300 ? 0.2 : 0.1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-distant-gateways-refuse-within-quota.md", message = "excess refusal points")
+    void surgesFromALowRateAreAsAccurateAsTheOthers() {
+        assertThat(measureExcessOfSurges(300)).as("excess refusal points").isLessThan(0.1);
+    }
+
+    private double measureExcessOfSurges(int steadyRate) {
         startPool(4, 300_000, 1, 1000);
         CentralBucket central = new CentralBucket(1000, 250);
         long centralRefusedCount = 0;
@@ -172,7 +183,7 @@ class QuotaLoanTest {
             world.time.advanceBy((long) (world.random.nextExponential() / rate * SECOND));
         }
 
-        assertThat(100.0 * (refusedCount - centralRefusedCount) / offeredCount).isLessThan(0.2);
+        return 100.0 * (refusedCount - centralRefusedCount) / offeredCount;
     }
 
     @ParameterizedTest

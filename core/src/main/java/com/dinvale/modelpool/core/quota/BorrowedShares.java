@@ -89,7 +89,7 @@ final class BorrowedShares {
         bucket.addTokens(-returnedTokens, nowNanos);
         unitsByLender.put(lender, offer.getUnits());
         updateShare(nowNanos);
-        bucket.addTokens(Math.min(offer.getTokens(), share.getBurst() * Math.max(0, addedShare)), nowNanos);
+        share.addLoanTokens(Math.min(offer.getTokens(), share.getBurst() * Math.max(0, addedShare)), nowNanos);
         if (coversEscrow && offer.getNeedsAck()) {
             sendAck(lender, ShareAck.newBuilder().setOfferId(offer.getOfferId()).setTokens(returnedTokens));
         }

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides one model's requests at one gateway. {@link QuotaProtocol} gets the tokens that the own bucket lacks. */
 final class ModelQuota {
@@ -49,6 +50,12 @@ final class ModelQuota {
             peakBeforePause = share.localDemand.getPeak(pauseStartNanos);
         }
         backlogUntilNanos = untilNanos;
+    }
+
+    void handOverTokens(@Nullable PeerSession peer, long nowNanos) {
+        if (peer != null) {
+            share.handOverTokens(peer, nowNanos);
+        }
     }
 
     void discardSurplus() {

@@ -5,6 +5,7 @@ import static com.dinvale.modelpool.core.quota.QuotaThresholds.THRESHOLDS;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.QuotaEntry;
+import com.dinvale.modelpool.api.proto.TokenHandover;
 
 /** The part of one model's quota that a gateway holds: its own share, less what is lent, plus what is borrowed. */
 final class ModelShare {
@@ -103,7 +104,53 @@ final class ModelShare {
         resizeBucket(nowNanos);
         double rate = policy.getQuotaRate();
         surplus.addTokens(Math.max(0, previousTokens - bucket.getTokens(nowNanos)), rate, peers.validatedNanos);
-        bucket.addTokens(surplus.takeTokens(bucket.getDeficit(nowNanos), rate, nowNanos), nowNanos);
+        useSurplus(nowNanos);
+    }
+
+    void useSurplus(long nowNanos) {
+        bucket.addTokens(surplus.takeTokens(bucket.getDeficit(nowNanos), policy.getQuotaRate(), nowNanos), nowNanos);
+    }
+
+    /** Gives {@code peer} all unspent tokens, unless they would be gone before a gateway can restart. */
+    void handOverTokens(PeerSession peer, long nowNanos) {
+        double tokens = Math.max(0, bucket.getTokens(nowNanos));
+        if (isWorthHandover(tokens)) {
+            bucket.addTokens(-tokens, nowNanos);
+            surplus.addTokens(tokens, policy.getQuotaRate(), nowNanos);
+        }
+        handOverSurplus(peer, nowNanos);
+    }
+
+    void handOverSurplus(PeerSession peer, long nowNanos) {
+        double tokens = surplus.getTokens(policy.getQuotaRate(), nowNanos);
+        if (isWorthHandover(tokens)) {
+            surplus.discardTokens();
+            sendEntry(
+                    peer,
+                    QuotaEntry.newBuilder()
+                            .setTokenHandover(
+                                    TokenHandover.newBuilder().setTokens(tokens).setRevision(peers.policyRevision)));
+        }
+    }
+
+    private boolean isWorthHandover(double tokens) {
+        return tokens > policy.getQuotaRate() * THRESHOLDS.recoveryNanos() / 1e9;
+    }
+
+    /** The sender gave the tokens up after {@code sinceNanos}, and its bucket has been filling since. */
+    void acceptTokens(TokenHandover handover, long sinceNanos, long nowNanos) {
+        if (handover.getRevision() == peers.policyRevision) {
+            double rate = policy.getQuotaRate();
+            surplus.addTokens(
+                    SurplusTokens.computeRemainder(handover.getTokens(), rate, nowNanos - sinceNanos), rate, nowNanos);
+            useSurplus(nowNanos);
+        }
+    }
+
+    /** Adds the tokens that come with a loan. The surplus may have filled their capacity, and then takes them. */
+    void addLoanTokens(double tokens, long nowNanos) {
+        surplus.addTokens(Math.max(0, tokens - bucket.getDeficit(nowNanos)), policy.getQuotaRate(), nowNanos);
+        bucket.addTokens(tokens, nowNanos);
     }
 
     private void resizeBucket(long nowNanos) {

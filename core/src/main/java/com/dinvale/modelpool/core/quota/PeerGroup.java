@@ -24,6 +24,7 @@ final class PeerGroup {
     /** The last time at which expired shares and loans were dropped; the remaining ones were valid then. */
     long validatedNanos;
 
+    long policyRevision;
     boolean canLend;
     boolean canAggregate;
     long maxRoundTripNanos;

@@ -138,7 +138,9 @@ public final class QuotaManager {
 
     public void startDrain() {
         draining = true;
-        maintainLoans(expireShares());
+        long nowNanos = expireShares();
+        maintainLoans(nowNanos);
+        models.forEach((name, model) -> model.handOverTokens(peers.selectArbiter(name, nowNanos), nowNanos));
     }
 
     /** {@code fillNewModels} says that no earlier incarnation knew the new models, so their buckets may start full. */
@@ -146,6 +148,7 @@ public final class QuotaManager {
         long nowNanos = expireShares();
         boolean revisionSkipped = snapshot.getRevision() != policy.getRevision() + 1;
         policy = snapshot.getPolicy();
+        peers.policyRevision = policy.getRevision();
         if (shares.updateTargets(policy, fencedRevision, nowNanos)) {
             applyShares(nowNanos);
         }
@@ -271,7 +274,7 @@ public final class QuotaManager {
         for (QuotaEntry entry : batch.getEntriesList()) {
             ModelQuota model = models.get(entry.getModel());
             if (model != null) {
-                model.protocol.onEntry(session, entry, nowNanos);
+                model.protocol.onEntry(session, entry, echoNanos, nowNanos);
             }
         }
     }

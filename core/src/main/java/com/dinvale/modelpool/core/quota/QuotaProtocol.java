@@ -74,6 +74,7 @@ final class QuotaProtocol {
     /** Counts a request, and takes a token for it if one is available locally. */
     boolean takeToken(long nowNanos) {
         share.localDemand.recordRequests(1, nowNanos);
+        share.useSurplus(nowNanos);
         if (loan != null && loan.shouldPrefetch(nowNanos)) {
             loan.borrower.countPrefetchDemand();
             scheduleTimer(nowNanos);
@@ -266,7 +267,8 @@ final class QuotaProtocol {
         }
     }
 
-    void onEntry(PeerSession peer, QuotaEntry entry, long nowNanos) {
+    /** {@code entry} was sent after {@code echoNanos}. */
+    void onEntry(PeerSession peer, QuotaEntry entry, long echoNanos, long nowNanos) {
         switch (entry.getBodyCase()) {
             case CANDIDACY -> onCandidacy(peer, nowNanos);
             case NOMINATION -> startAggregate(nowNanos);
@@ -275,6 +277,7 @@ final class QuotaProtocol {
             case SHARE_ACK -> onShareAck(peer, entry.getShareAck(), nowNanos);
             case TOKEN_REQUEST -> onTokenRequest(peer, entry.getTokenRequest(), nowNanos);
             case TOKEN_REPLY -> onTokenReply(peer, entry.getTokenReply(), nowNanos);
+            case TOKEN_HANDOVER -> share.acceptTokens(entry.getTokenHandover(), echoNanos, nowNanos);
             case BODY_NOT_SET -> {}
         }
     }
@@ -293,6 +296,7 @@ final class QuotaProtocol {
                 loan = new ShareLoan(peers, share, peer, request, nowNanos);
                 setRole(QuotaRole.LENDER);
             }
+            share.handOverSurplus(peer, nowNanos);
             loan.onRequest(request, nowNanos);
             scheduleTimer(nowNanos);
         }
@@ -319,6 +323,7 @@ final class QuotaProtocol {
 
     private void onTokenRequest(PeerSession peer, TokenRequest request, long nowNanos) {
         if (aggregate != null && role == QuotaRole.AGGREGATOR) {
+            share.useSurplus(nowNanos);
             aggregate.grantTokens(peer, request, nowNanos);
         } else if (aggregate != null) {
             aggregate.recallTokens(peer, request, nowNanos);

@@ -63,7 +63,8 @@ final class ShareLoan {
             int returnedUnits = lentUnits - (ack.getClosed() ? 0 : offeredUnits);
             setLentUnits(lentUnits - returnedUnits, nowNanos);
             confirmed = true;
-            bucket.addTokens(Math.min(ack.getTokens(), share.getOwnCapacity() * returnedUnits / WHOLE_UNITS), nowNanos);
+            share.addLoanTokens(
+                    Math.min(ack.getTokens(), share.getOwnCapacity() * returnedUnits / WHOLE_UNITS), nowNanos);
         }
     }
 

@@ -27,7 +27,11 @@ final class SurplusTokens {
         tokenCount = 0;
     }
 
-    private double getTokens(double quotaRate, long timeNanos) {
-        return Math.max(0, tokenCount - QuotaThresholds.DRIFT_FACTOR * quotaRate * (timeNanos - updatedNanos) / 1e9);
+    double getTokens(double quotaRate, long timeNanos) {
+        return computeRemainder(tokenCount, quotaRate, timeNanos - updatedNanos);
+    }
+
+    static double computeRemainder(double tokenCount, double quotaRate, long elapsedNanos) {
+        return Math.max(0, tokenCount - QuotaThresholds.DRIFT_FACTOR * quotaRate * elapsedNanos / 1e9);
     }
 }
