@@ -65,6 +65,22 @@ class StoppedClockTest {
         assertThat(countResults(100)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerThatReturnsFromALongPauseEndsNoLease(boolean clockStops) {
+        WorkerNode worker = world.workers.getFirst();
+        world.checker.servingGateways = world.gateways;
+        if (clockStops) {
+            stopClocks(List.of(worker), 250 * SECOND);
+        } else {
+            worker.setPaused(true);
+            world.time.advanceBy(250 * SECOND);
+            worker.setPaused(false);
+        }
+
+        assertThat(countResults(200)).isEqualTo(200);
+    }
+
     @Test
     void gatewayServesAgainAfterOneRenewal() {
         world.controllers.forEach(Node::killProcess);

@@ -8,26 +8,29 @@ final class WorkerClock {
     /** Identifies the worker's process; 0 if unknown. */
     final long processStartNanos;
 
-    private final OffsetBound current = new OffsetBound();
+    private final Sample current = new Sample();
 
     /** From before the start of the lease, or from the first message. */
-    private final OffsetBound baseline = new OffsetBound();
+    private final Sample baseline = new Sample();
 
     /** Becomes the baseline once a lease has started after it. */
-    private final OffsetBound nextBaseline = new OffsetBound();
+    private final Sample nextBaseline = new Sample();
 
-    /** A lower bound on the worker's clock minus the gateway's. */
-    private static final class OffsetBound {
+    /** The worker's clock minus the gateway's, at {@code workerNanos}. A delayed message understates it. */
+    private static final class Sample {
         long offsetNanos;
-        long sampleNanos;
+        long workerNanos;
+        long receivedNanos;
 
-        long getOffsetNanos(long nowNanos) {
-            return offsetNanos - (long) (2 * LeaseTiming.MAX_CLOCK_DRIFT * (nowNanos - sampleNanos));
+        /** Returns how far the offset can have drifted by {@code otherWorkerNanos}. */
+        long getDriftNanos(long otherWorkerNanos) {
+            return (long) (2 * LeaseTiming.MAX_CLOCK_DRIFT * Math.abs(otherWorkerNanos - workerNanos));
         }
 
-        void setSample(long newOffsetNanos, long newSampleNanos) {
-            offsetNanos = newOffsetNanos;
-            sampleNanos = newSampleNanos;
+        void copyFrom(Sample other) {
+            offsetNanos = other.offsetNanos;
+            workerNanos = other.workerNanos;
+            receivedNanos = other.receivedNanos;
         }
     }
 
@@ -39,17 +42,17 @@ final class WorkerClock {
     void checkLease(ApprovalLease lease, long workerNanos, long nowNanos) {
         long offsetNanos = workerNanos - nowNanos;
         // Samples from before an early end would show the same stop again.
-        if (current.sampleNanos <= lease.getEndedNanos()) {
-            current.setSample(offsetNanos, nowNanos);
-            baseline.setSample(offsetNanos, nowNanos);
-            nextBaseline.setSample(offsetNanos, nowNanos);
+        boolean first = current.receivedNanos <= lease.getEndedNanos();
+        current.offsetNanos =
+                first ? offsetNanos : Math.max(offsetNanos, current.offsetNanos - current.getDriftNanos(workerNanos));
+        current.workerNanos = workerNanos;
+        current.receivedNanos = nowNanos;
+        if (first || nextBaseline.receivedNanos < lease.getExpiryNanos() - LeaseTiming.LEASE_NANOS) {
+            baseline.copyFrom(first ? current : nextBaseline);
+            nextBaseline.copyFrom(current);
         }
-        current.setSample(Math.max(offsetNanos, current.getOffsetNanos(nowNanos)), nowNanos);
-        if (nextBaseline.sampleNanos < lease.getExpiryNanos() - LeaseTiming.LEASE_NANOS) {
-            baseline.setSample(nextBaseline.offsetNanos, nextBaseline.sampleNanos);
-            nextBaseline.setSample(current.offsetNanos, nowNanos);
-        }
-        if (workerNanos - baseline.getOffsetNanos(nowNanos) >= lease.getExpiryNanos() && lease.isValid(nowNanos)) {
+        long stoppedNanos = offsetNanos - baseline.offsetNanos - baseline.getDriftNanos(workerNanos);
+        if (nowNanos + stoppedNanos >= lease.getExpiryNanos() && lease.isValid(nowNanos)) {
             lease.endLease(nowNanos);
         }
     }
