@@ -6,7 +6,8 @@
 
 **Cause:** A model's first version, and any version of an idle model, completes without a request. Its later outcomes were ignored.
 
-**Fix:** Such a version is recorded as unconfirmed until its first result. Three errors before that remove it from the proven versions, and a result restores it.
-It stays active, because a faulty client must not undo a completed rollout. A later rollout still halts on it if there is no proven version.
+**Fix:** Such a version is recorded as unconfirmed until its first result. Twenty errors before that remove it from the proven versions, and a result restores it.
+It stays in service, also as the fallback of a later rollout. A first fix fell back on the version before it after three errors, and a model-run
+black-box test brought a retired digest back with two faulty requests.
 
-**Test:** `RolloutRecordTest.versionThatCompletedWithoutRequestsAndThenOnlyFailedIsNotProven` and `firstVersionIsProvenAgainByAResult`.
+**Test:** `RolloutRecordTest.versionThatCompletedWithoutRequestsAndThenOnlyFailedIsNotProven` and `firstVersionIsProvenAgainByAResult`; `inputsThatEveryVersionFailsReviveNoRetiredDigest`.

@@ -10,7 +10,8 @@ repeated on its only replica also counted as two errors, which halted a version 
 
 **Fix:** A version without a result halts on the same evidence against the proven version's error ratio as any other, which takes at least three attempts.
 Fewer than three errors never halt. Until then the version stays a canary, and the rollout says that it waits for a result.
+A failure that the proven version repeats on the same request does not count at all, so neither does a burst of them.
 
 **Cost:** The rollout of a quiet model whose only request failed or was cancelled waits for its next requests.
 
-**Test:** `RolloutOutcomeTest.oneFailedRequestLeavesTheVerdictToTheNextOnes` and `inputsThatTheProvenVersionFailsTooHaltNothing`.
+**Test:** `RolloutOutcomeTest.oneFailedRequestLeavesTheVerdictToTheNextOnes` and `inputsThatTheProvenVersionFailsTooHaltNothing`; `burstOfInputsThatBothVersionsFailHaltsNothing`.

@@ -6,6 +6,6 @@
 
 **Cause:** `ChangeCheck` left out a model with a recent failure, because the search avoids workers on which loads have failed.
 
-**Fix:** The check searches as if no load had failed.
+**Fix:** The check searches as if no load had failed. The first version of this fix still saw the failures, so one failing model blocked every raise.
 
-**Test:** `RepackingTest.recentCrashChangesNoVerdictOnARaisedReserve`.
+**Test:** `RepackingTest.recentCrashChangesNoVerdictOnARaisedReserve` and `modelWhoseLoadsFailBlocksNoChangeOfAnother`.

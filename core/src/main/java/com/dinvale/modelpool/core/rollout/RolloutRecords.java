@@ -83,6 +83,13 @@ public final class RolloutRecords {
                 .toList();
     }
 
+    /** Returns the version that serves whatever becomes of a rollout, or {@link #NO_VERSION}. */
+    public static ReplicaVersion getSettledVersion(RolloutRecord record) {
+        return record.getActive().getStage() == Stage.COMPLETE
+                ? record.getActive().getVersion()
+                : record.getFallback();
+    }
+
     public static @Nullable ProvenVersion findLastProven(RolloutRecord record, Predicate<ReplicaVersion> filter) {
         return record.getProvenList().reversed().stream()
                 .filter(proven -> filter.test(proven.getVersion()))
@@ -222,11 +229,10 @@ public final class RolloutRecords {
                 && proven
                 && (sameDigest ? other.equals(previous) : other.getDigest().equals(previous.getDigest()));
         ProvenVersion lastProven = findLastProven(before, _ -> true);
-        // Without a proven version, a rollout that fails still halts, on the version that has served so far.
-        boolean served = !serving.isEmpty()
-                && (before.hasFallback() || before.getActive().getStage() == Stage.COMPLETE);
+        // A version that has only failed still stays in service, because the inputs may be at fault.
+        ReplicaVersion settled = getSettledVersion(before);
         ReplicaVersion earlier =
-                lastProven != null ? lastProven.getVersion() : served ? serving.getFirst() : NO_VERSION;
+                serving.contains(settled) ? settled : lastProven != null ? lastProven.getVersion() : NO_VERSION;
         ReplicaVersion fallback =
                 earlier.equals(version) || (proven && (undo || serving.isEmpty())) ? NO_VERSION : earlier;
         // After a revocation of all that served, there is nothing beside which a trial could run.

@@ -294,7 +294,6 @@ final class Attempt<P> {
             call.onAttemptCompleted(this, completed, outputs);
             replica.health.recordSuccess();
         } else {
-            route.statistics.recordModelFailure(replica.version);
             replica.health.recordFailure();
             call.onModelFailed(this, completed);
         }

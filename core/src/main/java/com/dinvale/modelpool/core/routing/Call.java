@@ -52,6 +52,9 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
     /** An unproven version that has rejected the inputs. The proven one decides whether it was right. */
     private @Nullable ReplicaVersion rejectingVersion;
 
+    /** The same for one that has failed. */
+    private @Nullable ReplicaVersion failingVersion;
+
     private int modelFailureCount;
     private int crashCount;
     private Reason timeoutReason = Reason.DEADLINE;
@@ -232,6 +235,13 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         }
     }
 
+    private void recordUnprovenFailure(boolean shared) {
+        if (failingVersion != null) {
+            route.statistics.recordModelFailure(failingVersion, shared);
+            failingVersion = null;
+        }
+    }
+
     private void recordRejection(boolean clientError) {
         if (rejectingVersion != null) {
             route.statistics.recordInvalidInput(rejectingVersion, clientError);
@@ -254,6 +264,12 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     void onModelFailed(Attempt<P> attempt, Completed completed) {
         modelFailureCount++;
+        recordUnprovenFailure(!attempt.unproven);
+        if (attempt.unproven && state != State.FINISHED) {
+            failingVersion = attempt.replica.version;
+        } else {
+            route.statistics.recordModelFailure(attempt.replica.version, false);
+        }
         if (completed.getCrashed() && ++crashCount == THRESHOLDS.maxModelFailures() && inputs != null) {
             route.quarantine.recordRepeatedCrash(inputBytes, this::getInputChecksum);
         }
@@ -328,7 +344,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             return false;
         }
         // A request that only a canary has had adds nothing to the load for which the serving versions are sized.
-        if (!onlyOnCanary && !route.retryBudget.tryWithdraw(nowNanos)) {
+        // The repetition of an unproven version's failure decides whether that counts against the version.
+        if (!onlyOnCanary && failingVersion == null && !route.retryBudget.tryWithdraw(nowNanos)) {
             route.statistics.recordAttempt(AttemptEvent.BUDGET_EXHAUSTED);
             return false;
         }
@@ -389,6 +406,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             route.onCallFinished(this, inputBytes);
         }
         state = State.FINISHED;
+        recordUnprovenFailure(false);
         if (deadlineTimer != null) {
             deadlineTimer.cancel();
         }

@@ -216,10 +216,12 @@ public final class ModelStatistics {
                 .setClientErrorCount(outcomes.getClientErrorCount() + (clientError ? 1 : 0));
     }
 
-    void recordModelFailure(ReplicaVersion version) {
+    /** {@code shared} says that {@code version} is unproven, and the proven one has failed the request too. */
+    void recordModelFailure(ReplicaVersion version, boolean shared) {
         getTotals(version.getDigest()).modelFailureCount++;
         DigestOutcomes.Builder outcomes = getOutcomes(version);
-        outcomes.setModelFailureCount(outcomes.getModelFailureCount() + 1);
+        outcomes.setModelFailureCount(outcomes.getModelFailureCount() + 1)
+                .setSharedFailureCount(outcomes.getSharedFailureCount() + (shared ? 1 : 0));
     }
 
     @SuppressWarnings("EnumOrdinal")

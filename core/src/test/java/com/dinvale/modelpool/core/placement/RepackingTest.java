@@ -292,4 +292,22 @@ class RepackingTest {
         assertThat(pool.advanceUntil(() -> pool.planner.createInspector().isVacated(worker.id)))
                 .isBetween(10.0, 12.0);
     }
+
+    @Test
+    void modelWhoseLoadsFailBlocksNoChangeOfAnother() {
+        addGroup(3, SimulatedPool.createSpec(2, 1000, 3));
+        pool.unloadableDigests.add("bulk.0");
+        ModelPolicy.Builder failing = createModel("bulk", 100, 1, 1);
+        pool.addModels(failing);
+
+        for (int step = 0; step < 30; step++) {
+            pool.advanceSeconds(1);
+            assertThat(pool.planner
+                            .createInspector()
+                            .findUnplaceableReserve(List.of(
+                                    failing.build(),
+                                    createModel("critical", 100, 1, 1).build())))
+                    .isNull();
+        }
+    }
 }

@@ -311,4 +311,22 @@ class RolloutOutcomeTest {
                 .containsOnly("OK");
         assertThat(fixture.getRollout().reason()).contains("router-0 has requests, but no link");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"canary", "rolling"})
+    void burstOfInputsThatBothVersionsFailHaltsNothing(String phase) {
+        fixture.startModel(12, 3, 8, 40);
+        pool.advanceSeconds(60);
+        fixture.startRollout("b");
+        pool.advanceUntil(() -> pool.countReady(MODEL, "b") > 0);
+        pool.loadNanos = 5_000_000_000L;
+        fixture.waitForPhase(phase);
+
+        pool.behaviors = _ -> Behavior.FAILING;
+        pool.advanceSeconds(3);
+        pool.behaviors = _ -> Behavior.GOOD;
+        pool.advanceSeconds(60);
+
+        assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo("complete");
+    }
 }

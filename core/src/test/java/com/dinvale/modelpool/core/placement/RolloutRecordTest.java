@@ -444,4 +444,36 @@ class RolloutRecordTest {
 
         assertThat(pool.isReserveSatisfied(RolloutFixture.MODEL)).isTrue();
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputsThatEveryVersionFailsReviveNoRetiredDigest(boolean afterHalt) {
+        fixture.startModel(4, 3, 2, 0);
+        finishRollouts(afterHalt ? "b renamed" : "b");
+        fixture.behaviorsByDigest.put("b", SimulatedWorker.Behavior.FAILING);
+        fixture.rate = 20;
+        pool.advanceSeconds(5);
+        fixture.rate = 0;
+        finishRollouts("renamed");
+        fixture.behaviorsByDigest.clear();
+        fixture.rate = 20;
+
+        assertOnlyResultsOf("b", 10);
+        fixture.undoRollout();
+        assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo("b");
+    }
+
+    @Test
+    void manyChangesOfMemoryKeepTheDigestThatTakesOver() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts("renamed b");
+        for (int count = 0; count < 9; count++) {
+            fixture.editModel("apply", model -> model.setMemoryBytes(model.getMemoryBytes() + 1));
+            fixture.waitForPhase("complete");
+        }
+
+        fixture.revokeDigest("b");
+
+        assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo(FIRST);
+    }
 }

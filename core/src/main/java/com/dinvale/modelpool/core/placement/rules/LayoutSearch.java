@@ -415,6 +415,9 @@ final class LayoutSearch {
     private boolean canLoad(Reserve reserve, Node node) {
         ModelState model = state.findModel(reserve.name());
         WorkerState worker = node.getWorker();
+        if (mode == Mode.CHECK) {
+            return worker.allowsRuntime(reserve.version());
+        }
         long nowNanos = state.getRound().startNanos();
         return worker.allowsRuntime(reserve.version())
                 && (reserve.critical()

@@ -27,6 +27,7 @@ final class Evaluation {
     private String lastFailureMessage = "";
     private long attemptCount;
     private long starvedCount;
+    private long sharedFailureCount;
     private long resultCount;
     private long errorCount;
     private long firstErrorNanos;
@@ -49,7 +50,8 @@ final class Evaluation {
         return outcomes.getModelFailureCount()
                 + outcomes.getTimeoutCount()
                 + outcomes.getInvalidCount()
-                - outcomes.getClientErrorCount();
+                - outcomes.getClientErrorCount()
+                - outcomes.getSharedFailureCount();
     }
 
     void recordReady() {
@@ -68,6 +70,7 @@ final class Evaluation {
     void recordOutcomes(DigestOutcomes outcomes, long nowNanos) {
         attemptCount += outcomes.getAttemptCount();
         starvedCount += outcomes.getStarvedCount();
+        sharedFailureCount += outcomes.getSharedFailureCount();
         resultCount += outcomes.getResultCount();
         firstErrorNanos = errorCount == 0 ? nowNanos : firstErrorNanos;
         errorCount += countErrors(outcomes);
@@ -122,7 +125,7 @@ final class Evaluation {
             return new Verdict(Verdict.Kind.PENDING, "requests are still running on " + name);
         }
         long unansweredCount = countUnanswered();
-        if (resultCount == 0 && (resultRequired || unansweredCount > 0)) {
+        if (resultCount == 0 && (resultRequired || unansweredCount + sharedFailureCount > 0)) {
             restartVerdict();
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
             // Nor is a lack of slots, unless the version's own blocked attempts may hold them.
@@ -144,7 +147,7 @@ final class Evaluation {
 
     /** Counts the attempts of a version that has given no result. */
     private long countUnanswered() {
-        return Math.max(errorCount, attemptCount - clientErrorCount);
+        return Math.max(errorCount, attemptCount - clientErrorCount - sharedFailureCount);
     }
 
     private String describeMissingResult() {

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Changes the proven versions of one model's record by the evidence in {@code history}. */
@@ -20,12 +21,19 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
             return next;
         }
         ProvenVersion known = RolloutRecords.findLastProven(next.build(), version::equals);
-        List<ProvenVersion> others = RolloutRecords.retainProven(next.build(), other -> !other.equals(version))
-                .getProvenList();
+        List<ProvenVersion> others =
+                new ArrayList<>(RolloutRecords.retainProven(next.build(), other -> !other.equals(version))
+                        .getProvenList());
+        if (others.size() >= MAX_PROVEN_VERSIONS) {
+            // A revocation needs another digest, however often the memory of this one has changed.
+            others.remove(others.stream()
+                    .limit(others.size() - 1)
+                    .filter(other -> other.getVersion().getDigest().equals(version.getDigest()))
+                    .findFirst()
+                    .orElse(others.getFirst()));
+        }
         next.clearProven();
-        others.stream()
-                .skip(Math.max(0, others.size() + 1 - MAX_PROVEN_VERSIONS))
-                .forEach(other -> next.addProven(other.toBuilder().clearSignature()));
+        others.forEach(other -> next.addProven(other.toBuilder().clearSignature()));
         ProvenVersion.Builder proven = next.addProvenBuilder()
                 .setVersion(version)
                 .setMemoryDerived(policy.getMemoryDerived())
@@ -51,15 +59,16 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
             if (proven.getUnconfirmed() && history.hasOnlyFailed(proven.getVersion())) {
                 RolloutRecord next = record.toBuilder().removeProven(index).build();
                 ProvenVersion earlier = RolloutRecords.findLastProven(next, version -> !version.equals(active));
-                return earlier != null && record.getFallback().equals(proven.getVersion())
+                return earlier != null
+                                && proven.getInferred()
+                                && record.getFallback().equals(proven.getVersion())
                         ? next.toBuilder().setFallback(earlier.getVersion()).build()
                         : next;
             }
         }
-        return record.getActive().getStage() == Stage.COMPLETE
-                        && RolloutRecords.findLastProven(record, active::equals) == null
-                        && history.hasResult(active)
-                ? addVersion(record.toBuilder(), active).build()
+        ReplicaVersion serving = RolloutRecords.getSettledVersion(record);
+        return RolloutRecords.findLastProven(record, serving::equals) == null && history.hasResult(serving)
+                ? addVersion(record.toBuilder(), serving).build()
                 : record;
     }
 
@@ -88,6 +97,7 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
         if (signature != null && (expected == null || SignatureCheck.findBreakingChange(expected, signature) == null)) {
             if (record.getUnverifiedCount() > 1) {
                 addVersion(next, record.getFallback());
+                next.getProvenBuilder(next.getProvenCount() - 1).setInferred(true);
             } else {
                 // A trial would bring a retired version back, and needs capacity that the pool may no longer have.
                 next.getActiveBuilder().setStage(Stage.ROLLING).setTrialSkipped(true);

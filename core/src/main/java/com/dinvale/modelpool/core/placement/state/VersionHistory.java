@@ -102,11 +102,11 @@ final class VersionHistory {
         return versionsWithResult.stream().anyMatch(reported -> RolloutRecords.matchesVersion(reported, version));
     }
 
-    /** Returns whether the version has given no result, and more errors than chance explains. */
+    /** Returns whether the version has given no result, and more errors than a few faulty inputs explain. */
     boolean hasOnlyFailed(ReplicaVersion version) {
         return !hasResult(version)
                 && errorCountsByVersion.entrySet().stream()
-                        .anyMatch(entry -> entry.getValue() >= PlacementThresholds.LOADS.failureCount()
+                        .anyMatch(entry -> entry.getValue() >= PlacementThresholds.ROLLOUT.sufficientRequestCount()
                                 && RolloutRecords.matchesVersion(entry.getKey(), version));
     }
 
