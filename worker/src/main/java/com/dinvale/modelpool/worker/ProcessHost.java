@@ -32,6 +32,11 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     }
 
     @Override
+    public boolean canPromoteProcesses() {
+        return isolation.canPromoteThreads();
+    }
+
+    @Override
     public void cancelPrefetch(String digest) {
         artifacts.cancelPrefetch(digest);
     }

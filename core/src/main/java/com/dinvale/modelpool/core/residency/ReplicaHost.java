@@ -21,6 +21,11 @@ public interface ReplicaHost<P> {
     /** Has no effect if the prefetch has ended. */
     default void cancelPrefetch(String digest) {}
 
+    /** Returns whether the process of a model that becomes critical can get that priority without a reload. */
+    default boolean canPromoteProcesses() {
+        return true;
+    }
+
     /** One replica's artifact and process. */
     interface Instance<P> extends ReplicaExecutor<P> {
         /** The replica's memory is reserved. The process may start, and loads once the artifact is fetched. */

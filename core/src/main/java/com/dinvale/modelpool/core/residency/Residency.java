@@ -47,6 +47,9 @@ final class Residency<P> {
     /** A pinned replica waits this long for the requests of the evicted replicas whose memory it needs. */
     private static final long EVICTION_GRACE_NANOS = 250_000_000;
 
+    /** A reload that has failed, or has yielded to another load, is repeated after this time. */
+    private static final long RELOAD_RETRY_NANOS = 30_000_000_000L;
+
     /** Receives the consequences of a change. */
     interface Listener {
         void onFailure(ReplicaFailure failure);
@@ -289,15 +292,31 @@ final class Residency<P> {
         waiting.sort(Comparator.comparingInt((Replica replica) -> -replica.slotReplica.getExclusiveSlotCount())
                 .thenComparingInt(replica -> -replica.replicaClass.getNumber()));
         for (Replica replica : waiting) {
-            if (processCount >= spec.getMaxModels() || reservedBytes + replica.memoryBytes > spec.getMemoryBytes()) {
+            if (!reserveProcess(replica)) {
+                replicas.values().forEach(other -> other.instance.cancelReload());
                 stopEvictedForPinned();
                 return;
             }
             replica.started = true;
-            processCount++;
-            reservedBytes += replica.memoryBytes;
             replica.instance.startProcess();
         }
+        if (!terminating && !host.canPromoteProcesses()) {
+            for (Replica replica : replicas.values()) {
+                if (replica.needsReload() && reserveProcess(replica)) {
+                    replica.instance.startReload();
+                }
+            }
+        }
+    }
+
+    /** Returns false if the worker's limits leave no room for a further process of {@code replica}. */
+    private boolean reserveProcess(Replica replica) {
+        if (processCount >= spec.getMaxModels() || reservedBytes + replica.memoryBytes > spec.getMemoryBytes()) {
+            return false;
+        }
+        processCount++;
+        reservedBytes += replica.memoryBytes;
+        return true;
     }
 
     /**
@@ -338,7 +357,7 @@ final class Residency<P> {
         final String runtime;
         final long memoryBytes;
         final long createdNanos = scheduler.getNanos();
-        final ReplicaHost.Instance<P> instance;
+        final ReloadableInstance<P> instance;
         final SlotReplica<P> slotReplica;
         ReplicaClass replicaClass;
         ReplicaState state = ReplicaState.FETCHING;
@@ -350,6 +369,7 @@ final class Residency<P> {
         boolean started;
         boolean processRunning;
         boolean stopped;
+        boolean reloadDelayed;
 
         Replica(ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass) {
             key = new ReplicaKey(
@@ -363,7 +383,11 @@ final class Residency<P> {
             memoryBytes = model.getMemoryBytes();
             this.replicaClass = replicaClass;
             critical = model.getPriority() == Priority.CRITICAL;
-            instance = host.createInstance(model, artifact, replicaClass, this);
+            instance = new ReloadableInstance<>(
+                    model,
+                    (policy, events) -> host.createInstance(policy, artifact, replicaClass, events),
+                    this,
+                    this::onReloadEnded);
             slotReplica = slots.addReplica(
                     key.model(),
                     key.version().getDigest(),
@@ -376,6 +400,27 @@ final class Residency<P> {
         private void onExecutorFailed(Throwable cause) {
             scheduler.schedule(
                     0, () -> onFailed(ReplicaFailure.Kind.CRASHED, "the worker cannot run its requests: " + cause));
+        }
+
+        boolean needsReload() {
+            return state == ReplicaState.READY && instance.isPromoted() && !instance.isReloading() && !reloadDelayed;
+        }
+
+        private void onReloadEnded() {
+            releaseProcess();
+            if (instance.isPromoted()) {
+                reloadDelayed = true;
+                scheduler.schedule(RELOAD_RETRY_NANOS, () -> {
+                    reloadDelayed = false;
+                    listener.onChanged();
+                });
+            }
+            listener.onChanged();
+        }
+
+        private void releaseProcess() {
+            processCount--;
+            reservedBytes -= memoryBytes;
         }
 
         boolean canResume(ModelPolicy model) {
@@ -485,8 +530,7 @@ final class Residency<P> {
             replicas.remove(key, this);
             if (started) {
                 started = false;
-                processCount--;
-                reservedBytes -= memoryBytes;
+                releaseProcess();
             }
             listener.onChanged();
         }

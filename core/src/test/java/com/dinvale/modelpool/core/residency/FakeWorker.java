@@ -59,6 +59,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     long exitNanos = MILLI;
     int payloadBytes = 1;
     boolean backedUp;
+    boolean promotesProcesses = true;
     final Set<String> prefetchedDigests = new HashSet<>();
     long channelId;
 
@@ -118,6 +119,12 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
                         .setMemoryBytes(MODEL_BYTES)
                         .addApproved(ApprovedArtifact.newBuilder().setDigest(DIGEST))
                         .build());
+        relayPolicy();
+    }
+
+    void setPriority(String name, Priority priority) {
+        models.computeIfPresent(
+                name, (_, model) -> model.toBuilder().setPriority(priority).build());
         relayPolicy();
     }
 
@@ -231,6 +238,11 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     }
 
     @Override
+    public boolean canPromoteProcesses() {
+        return promotesProcesses;
+    }
+
+    @Override
     public void cancelPrefetch(String digest) {
         prefetchedDigests.remove(digest);
     }
@@ -250,7 +262,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
     @Override
     public Instance<Long> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
-        processes.add(new FakeProcess(model.getName(), events));
+        processes.add(new FakeProcess(model, events));
         return processes.getLast();
     }
 
@@ -271,6 +283,7 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
 
     final class FakeProcess implements Instance<Long> {
         final String model;
+        final Priority initialPriority;
         final Events events;
         final List<TimedExecution> executions = new ArrayList<>();
         BitSet exclusiveSlots = new BitSet();
@@ -280,8 +293,9 @@ final class FakeWorker implements ReplicaHost<Long>, Payloads<Long> {
         boolean live;
         boolean stopped;
 
-        FakeProcess(String model, Events events) {
-            this.model = model;
+        FakeProcess(ModelPolicy model, Events events) {
+            this.model = model.getName();
+            initialPriority = model.getPriority();
             this.events = events;
         }
 

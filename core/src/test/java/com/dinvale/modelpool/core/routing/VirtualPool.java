@@ -511,6 +511,7 @@ final class VirtualPool {
         private final DispatchEndpoint<Request>.Session session;
         boolean closed;
         int dispatchCount;
+        long lastAttemptId;
 
         /** Each result takes this long to arrive, while small messages overtake it. */
         long resultTransitNanos;
@@ -569,6 +570,7 @@ final class VirtualPool {
         public void send(GatewayMessage message, Request payload) {
             countMessage(message.getBodyCase());
             dispatchCount++;
+            lastAttemptId = message.getDispatch().getAttemptId();
             toWorker.send(() -> worker.runTask(() -> session.onMessage(message, payload)));
         }
 

@@ -213,7 +213,7 @@ final class ChildProcess {
     private void applyPriority(long pid, Priority priority, @Nullable CpuRank rank) {
         if (rank != null && !context.isolation().setProcessRank(pid, rank) && rank == CpuRank.CRITICAL) {
             LOG.warn(
-                    "model {} is now critical, but its process keeps a low CPU priority until it is reloaded,"
+                    "model {} is now critical, but its process keeps a low CPU priority until a second one has loaded,"
                             + " because the worker lacks CAP_SYS_NICE",
                     model.getName());
         }

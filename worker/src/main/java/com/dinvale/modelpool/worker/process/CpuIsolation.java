@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ public final class CpuIsolation {
 
     private final int rotation;
     private final boolean bindsSlots;
+    private final boolean promotesThreads;
 
     private final Set<Integer> loaderThreadIds = ConcurrentHashMap.newKeySet();
     private volatile BitSet loaderSlots = new BitSet();
@@ -71,6 +73,17 @@ public final class CpuIsolation {
         } else {
             scale = !bindsSlots() && Linux.canRaisePriority() ? CpuRank.Scale.GRADED : CpuRank.Scale.NICE;
         }
+        // The trial needs a thread of its own, which may keep the low priority.
+        promotesThreads = mode == Mode.NONE
+                || CompletableFuture.supplyAsync(
+                                () -> !Linux.setScheduling(0, false, 1, 0) || Linux.setScheduling(0, false, 0, 0),
+                                Thread.ofPlatform()::start)
+                        .join();
+    }
+
+    /** Returns whether a thread of a non-critical model can get the rank of a critical one. */
+    public boolean canPromoteThreads() {
+        return promotesThreads;
     }
 
     boolean bindsSlots() {

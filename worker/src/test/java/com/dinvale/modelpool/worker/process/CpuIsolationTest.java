@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.proto.Priority;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,17 +44,23 @@ class CpuIsolationTest {
                 .split(" ", -1)[POLICY_FIELD_INDEX];
     }
 
-    @Test
-    @ExpectedFailure(journal = "bug-priority-not-raised.md", message = "whether the priority was raised")
-    void modelThatBecomesCriticalGetsItsPriorityWithoutPrivileges() throws Exception {
+    /** The outcome also depends on {@code RLIMIT_NICE}. */
+    @ParameterizedTest
+    @CsvSource({"NICE, true", "NICE, false", "IDLE, true", "IDLE, false", "NONE, true"})
+    void knowsWhetherAModelThatBecomesCriticalNeedsANewProcess(CpuIsolation.Mode mode, boolean unprivileged)
+            throws Exception {
         try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-            thread.execute(CpuIsolationTest::dropCapabilities);
-            thread.execute(() -> CpuRank.SHARED.applyTo(0, CpuRank.Scale.NICE));
+            if (unprivileged) {
+                thread.execute(CpuIsolationTest::dropCapabilities);
+            }
+            CpuIsolation isolation =
+                    thread.submit(() -> new CpuIsolation(mode, 1, 0)).get();
+            thread.execute(() -> isolation.setRank(0, CpuRank.SHARED));
 
-            assertThat(thread.submit(() -> CpuRank.CRITICAL.applyTo(0, CpuRank.Scale.NICE))
+            assertThat(thread.submit(() -> isolation.setRank(0, CpuRank.CRITICAL))
                             .get())
                     .as("whether the priority was raised")
-                    .isTrue();
+                    .isEqualTo(isolation.canPromoteThreads());
         }
     }
 
