@@ -10,6 +10,6 @@ Rejected: allowing only `HOME` and `TMPDIR`. Libraries with a fixed path in `/tm
 
 **Still open.** Landlock has no right for `chmod`. A hostile program can also read other models' files, use the network, and trace the thread of its supervisor that started it. Closing those needs another user or a container for each model, which an unprivileged worker cannot rely on.
 
-**Cost.** Landlock's rules cover whole trees, so a program cannot create an entry directly in a directory above a protected one: with `up --dir /tmp/pool`, in `/tmp` itself.
+**Cost.** Landlock's rules cover whole trees, so a program cannot create an entry directly in a directory above a protected one. That broke a program which kept a log beside its cluster in `/tmp`, so `/tmp` and `/dev` are exempt, and a pool there is not protected.
 
 **Test.** `ProgramSandboxTest`; `programCannotChangeThePermissionsOfTheWorkersFiles` is expected to fail.

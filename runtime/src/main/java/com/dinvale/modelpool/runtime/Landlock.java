@@ -60,9 +60,12 @@ public final class Landlock {
 
     /** Also denies signals to other processes. All paths must be canonical. Omits what the kernel lacks. */
     static void denyChanges(List<Path> paths, List<Path> exceptions) throws IOException {
-        long truncateRight = queryKernel(QUERY_VERSION) >= TRUNCATE_VERSION ? ACCESS_TRUNCATE : 0;
-        new Landlock(ACCESS_WRITE_FILE | truncateRight, ACCESS_CHANGE_DIRECTORY, paths)
+        new Landlock(getWriteRights(), ACCESS_CHANGE_DIRECTORY, paths)
                 .enterDomain(exceptions, canDenySignals() ? SCOPE_SIGNAL : 0);
+    }
+
+    private static long getWriteRights() {
+        return ACCESS_WRITE_FILE | (queryKernel(QUERY_VERSION) >= TRUNCATE_VERSION ? ACCESS_TRUNCATE : 0);
     }
 
     /** If so, the kernel also has every other restriction of this class. */
@@ -83,7 +86,7 @@ public final class Landlock {
                 return false;
             }
             allowTree(ruleset, Path.of("/"), arena);
-            exceptions.forEach(path -> allowTree(ruleset, path, arena));
+            exceptions.forEach(path -> addRule(ruleset, path, arena));
             boolean restricted = callKernel(SYS_RESTRICT_SELF, ruleset) == 0;
             Linux.closeDescriptor(ruleset);
             if (!restricted) {
@@ -101,8 +104,12 @@ public final class Landlock {
             for (File child : Objects.requireNonNullElse(path.toFile().listFiles(), new File[0])) {
                 allowTree(ruleset, child.toPath(), arena);
             }
-            return;
+        } else {
+            addRule(ruleset, path, arena);
         }
+    }
+
+    private void addRule(int ruleset, Path path, Arena arena) {
         long name = arena.allocateFrom(path.toString()).address();
         int descriptor = Libc.callFunction(Libc.findFunction("open"), name, O_PATH, 0, 0);
         // The fields allowed_access and parent_fd of struct landlock_path_beneath_attr.

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +18,12 @@ public final class ProtectedFiles {
 
     /** Restricts the calling thread and what it starts from now on, except within {@code replicaDirectory}. */
     static void denyChanges(Path replicaDirectory) throws IOException {
-        // Semaphores and shared memory are files in /dev/shm, which may also hold the data directory.
-        Landlock.denyChanges(PROPERTY.listCanonicalPaths(), List.of(replicaDirectory.toRealPath(), Path.of("/dev")));
+        // Programs create files directly in /tmp and /dev/shm, which a protected path below them would prevent.
+        Path temporaryDirectory = new File(System.getProperty("java.io.tmpdir"))
+                .getCanonicalFile()
+                .toPath();
+        Landlock.denyChanges(
+                PROPERTY.listCanonicalPaths(),
+                List.of(replicaDirectory.toRealPath(), temporaryDirectory, Path.of("/dev")));
     }
 }

@@ -7,24 +7,28 @@ import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
 @EnabledIf("com.dinvale.modelpool.runtime.Landlock#canDenySignals")
 class ProgramSandboxTest extends ProgramFixture {
-    @BeforeEach
-    void loadRestrictedProgram() throws IOException {
+    /** {@code temporaryDirectory} stands for {@code /tmp}. */
+    private void loadRestrictedProgram(Path temporaryDirectory) throws IOException {
         worker.close();
         worker = new WorkerFixture(
                 directory,
                 1,
                 CpuIsolation.Mode.NICE,
-                List.of(ProtectedFiles.formatJavaOption(List.of(directory))),
+                List.of(ProtectedFiles.formatJavaOption(List.of(directory)), "-Djava.io.tmpdir=" + temporaryDirectory),
                 null);
         Files.writeString(directory.resolve("file"), "original");
         loadProgram("");
+    }
+
+    private void loadRestrictedProgram() throws IOException {
+        loadRestrictedProgram(Files.createDirectory(directory.resolveSibling("tmp")));
     }
 
     private String runInDataDirectory(String command) {
@@ -32,7 +36,9 @@ class ProgramSandboxTest extends ProgramFixture {
     }
 
     @Test
-    void programCannotWriteTheWorkersFiles() {
+    void programCannotWriteTheWorkersFiles() throws IOException {
+        loadRestrictedProgram();
+
         assertThat(List.of(
                         "touch outside",
                         "mkdir run/2",
@@ -51,7 +57,9 @@ class ProgramSandboxTest extends ProgramFixture {
     }
 
     @Test
-    void programSignalsOnlyItsOwnProcesses() {
+    void programSignalsOnlyItsOwnProcesses() throws IOException {
+        loadRestrictedProgram();
+
         assertThat(runInDataDirectory("kill -0 " + ProcessHandle.current().pid()))
                 .contains("not permitted");
         assertThat(runCommand("sleep 100 & kill -KILL $!; wait $!; printf $?")).isEqualTo("137");
@@ -60,10 +68,21 @@ class ProgramSandboxTest extends ProgramFixture {
     @Test
     @ExpectedFailure(journal = "bug-no-sandbox.md", message = "the permissions of a worker's file")
     void programCannotChangeThePermissionsOfTheWorkersFiles() throws IOException {
+        loadRestrictedProgram();
+
         runInDataDirectory("chmod 0 file");
 
         assertThat(Files.getPosixFilePermissions(directory.resolve("file")))
                 .as("the permissions of a worker's file")
                 .isNotEmpty();
+    }
+
+    @Test
+    void temporaryDirectoryStaysWritableIfItHoldsTheDataDirectory() throws IOException {
+        loadRestrictedProgram(directory.resolve(".."));
+
+        runInDataDirectory("touch ../created");
+
+        assertThat(directory.resolveSibling("created")).exists();
     }
 }
