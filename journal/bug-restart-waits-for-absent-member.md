@@ -1,11 +1,15 @@
 # A controller that restarts while another is absent waits indefinitely
 
-**Status: open.** Known from the design of the recovery (`controller-recovery.md`).
+**Status: fixed after a clean stop; no fix is possible after a crash.** Known from the design of the recovery (`controller-recovery.md`).
 
 **Symptom.** One of three controllers is down, and a second restarts; or all restart while `--peers` lists one that is gone. Serving continues, but no change is possible until the absent one returns or an operator acts.
 
-**Cause.** A restarted controller cannot tell whether its disk is current. Suppose that it and the absent one acknowledged a change that the third missed, and that it then returned with an older disk. The two that answer see exactly what they see after a harmless restart. So no rule among the controllers can start in one case and wait in the other. The same holds for an absent peer that may be a member of a later epoch.
+**Cause.** A restarted controller cannot tell whether its disk is current.
 
-**Options.** Trusting the disk loses that change. A majority of the gateways can tell the two cases apart, and `snapshot restore --force` uses that proof. Running it without an operator was not built: a controller on each side of a partition could then begin an epoch, and a gateway's policy would be adopted unreviewed.
+**Fix.** After SIGTERM a controller reports a fingerprint of its log, term and vote to just enough running members for a majority (`StopReports`). They confirm it to the first process that calls under its id, and no process can start without calling one of them. With that proof, the restart equals a pause. It starts only if no other member has polled it for 3 s, since that one may be starting on the assumption that it waits.
 
-**Test.** `RecoveryRuleTest.restartedMemberCompletesAMajorityWhileAnotherIsAbsent`, expected to fail.
+**Cost.** A stop takes up to 1 s longer while a member does not answer.
+
+**No fix is possible** without such a report. Take A, B and C, with C cut off for a while. In one execution, A dies and B crashes and restarts. In the other, A and B acknowledge a change, A is cut off, and B restarts with its earlier disk. B and C see the same in both, and starting would lose that change, with only one old disk. The gateways cannot decide it either: a change of members is acknowledged without them, and the new group could reach them later. If all restart, an absent entry of `--peers` may likewise be a member of such a group. Five controllers tolerate the first case, and `snapshot restore --force` ends both.
+
+**Tests.** `StopReportsTest`, `DiskFailureTest.memberThatStoppedCleanlyRestartsBesideAnAbsentOneOnlyWithItsCurrentDisk`. `RecoveryRuleTest.restartedMemberCompletesAMajorityWhileAnotherIsAbsent` shows the remainder, and is expected to fail.

@@ -48,6 +48,28 @@ class DiskFailureTest {
     }
 
     @Test
+    void memberThatStoppedCleanlyRestartsBesideAnAbsentOneOnlyWithItsCurrentDisk()
+            throws IOException, InterruptedException {
+        group.createCluster(1, "a", "b", "c");
+        group.stopControllers("a", "b");
+        Path oldDisk = group.getDataDirectory("old");
+        assertThat(new ProcessBuilder("cp", "-r", group.getDataDirectory("b").toString(), oldDisk.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        group.startController("b", "a", "c");
+        group.writeValue("b", 2);
+
+        group.stopControllers("b");
+        Files.move(group.getDataDirectory("b"), group.getDataDirectory("current"));
+        Files.move(oldDisk, group.getDataDirectory("b"));
+        group.startController("b", "a", "c");
+        group.waitForCause("b", "may hold the only copy");
+        assertThat(group.sendRequest("b", "GET", "/v1/pool", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
     void memberThatCannotStartIsPassedOver() throws IOException {
         group.createCluster(1, "a", "b", "c");
         group.stopCluster("a", "b", "c");

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.controller.raft;
 
+import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.StateFiles;
 import com.dinvale.modelpool.api.StateFiles.CorruptionException;
@@ -7,18 +8,21 @@ import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -157,6 +161,15 @@ record GroupStorage(Path directory, GroupOrigin origin) {
         } catch (IllegalArgumentException e) {
             throw new CorruptionException(file + " is malformed", e);
         }
+    }
+
+    /** Returns a hash of what the member has promised: its group, the log up to {@code end}, its term and its vote. */
+    ByteString computeFingerprint(LogEnd end) throws IOException {
+        MessageDigest digest = Digests.createSha256();
+        digest.update((getGroup().getGroupId() + " " + end.term() + " " + end.index() + " ")
+                .getBytes(StandardCharsets.UTF_8));
+        Path file = getLogDirectory().resolve(METADATA_FILE);
+        return ByteString.copyFrom(digest.digest(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]));
     }
 
     ControllerState readLastState() {

@@ -139,7 +139,7 @@ final class MemberStorage {
                         .setRevision(end.state().policy().getRevision())
                         .setEpochStarted(current.isMarkedStarted());
                 current.checkMetadata();
-                next.setPhase(MemberStatus.Phase.WAITING);
+                next.setFingerprint(current.computeFingerprint(end)).setPhase(MemberStatus.Phase.WAITING);
             }
         } catch (CorruptionException | IllegalStateException e) {
             if (status.getPhase() != MemberStatus.Phase.DAMAGED) {

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.RecoveryRule;
+import com.dinvale.modelpool.core.policy.StopReports;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private final OriginFilter originFilter;
     private final PeerNetwork network;
     private final MemberDirectory directory;
+    private final StopReports stopReports = new StopReports();
     private final long startNanos = System.nanoTime();
     /** Guards every transition; fair, so that an operator's request acquires it between two polls. */
     private final ReentrantLock lock = new ReentrantLock(true);
@@ -86,6 +88,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private long catchUpStartNanos;
     private long catchUpIndex;
     private int failedStartCount;
+    private boolean hasStarted;
 
     /** {@code identity} has the id and the advertised addresses. {@code peers} includes this controller. */
     public MemberSupervisor(
@@ -94,6 +97,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 .setIncarnation(new SecureRandom().nextLong())
                 .build();
         this.network = network;
+        network.setCaller(identity.getId(), this.identity.getIncarnation());
         directory = new MemberDirectory(identity.getId(), peers, network);
         originFilter = new OriginFilter(directory.getSelf(), network);
         monitor = new DiskMonitor(dataDirectory);
@@ -146,6 +150,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 .setEpochStarting(epochStarting)
                 .setHistoryVerified(status.getHistoryVerified() || (epochStarting && originVerified))
                 .setRestoring(restoreActive)
+                .addAllStopReports(stopReports.listReports())
                 .setStorageFailure(storage.reportFailure(unreachedCause))
                 .putAllPeerIncarnations(directory.getIncarnations())
                 .setNotReadyCause(getNotReadyCause())
@@ -202,6 +207,10 @@ public final class MemberSupervisor implements AutoCloseable {
 
     PeerNetwork getNetwork() {
         return network;
+    }
+
+    StopReports getStopReports() {
+        return stopReports;
     }
 
     MemberDirectory getDirectory() {
@@ -414,6 +423,25 @@ public final class MemberSupervisor implements AutoCloseable {
                     () -> System.nanoTime() - pollNanos < RAFT.pollTimeout().toNanos());
         } else if (!isMemberOf(origin.getGroup())) {
             offerOrigin(origin, statuses);
+        } else if (origin.getGroup().equals(getStoredGroup())) {
+            startAfterCleanStop(origin, statuses, pollNanos);
+        }
+    }
+
+    /** Starts without the absent members, if the witnesses confirm that the disk is as this controller left it. */
+    private void startAfterCleanStop(GroupOrigin origin, Map<String, MemberStatus> statuses, long pollNanos)
+            throws IOException {
+        List<String> witnessIds =
+                StopReports.findWitnesses(getStatus(), storage.getStatus().getFingerprint(), statuses);
+        if (!hasStarted && !witnessIds.isEmpty()) {
+            startMember(
+                    origin,
+                    -1,
+                    false,
+                    () -> stopReports.isCalledOnlyBy(
+                                    witnessIds, pollNanos - RAFT.restartDelay().toNanos())
+                            && System.nanoTime() - pollNanos
+                                    < RAFT.restartDelay().toNanos());
         }
     }
 
@@ -547,9 +575,12 @@ public final class MemberSupervisor implements AutoCloseable {
                 storage.reloadStatus();
             }
             starting = true;
-            if (!decisionValid.getAsBoolean() || !storage.reportFailure().isEmpty()) {
+            if (closed
+                    || !decisionValid.getAsBoolean()
+                    || !storage.reportFailure().isEmpty()) {
                 return;
             }
+            hasStarted = true;
             barrierIndex = barrier;
             catchUpStartNanos = System.nanoTime();
             member = new RaftMember(identity.getId(), requireStorage(), network, monitor, historyVerified);
@@ -626,8 +657,27 @@ public final class MemberSupervisor implements AutoCloseable {
         }
         try {
             running.close();
-        } catch (IOException e) {
+            reportStop(running.getGroup());
+        } catch (IOException | IllegalStateException e) {
             LOG.warn("cannot close the Raft server", e);
+        }
+    }
+
+    private void reportStop(RaftGroupSpec group) throws IOException {
+        GroupStorage files = requireStorage();
+        if (!files.getGroup().equals(group)) {
+            return;
+        }
+        ByteString fingerprint = files.computeFingerprint(files.readLogEnd());
+        for (String id : StopReports.selectWitnesses(identity.getId(), group, directory.pollStatuses(group))) {
+            network.sendCall(
+                            id,
+                            PeerRequest.newBuilder()
+                                    .setKind(PeerRequest.Kind.REPORT_STOP)
+                                    .setBody(fingerprint),
+                            RAFT.pollTimeout())
+                    .handle((_, _) -> true)
+                    .join();
         }
     }
 }

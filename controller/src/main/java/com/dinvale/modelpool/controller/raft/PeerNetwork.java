@@ -40,6 +40,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<String, Peer> peers = new HashMap<>();
     private final Set<String> connectedIds = ConcurrentHashMap.newKeySet();
     private volatile Runnable disconnectListener = () -> {};
+    private volatile PeerRequest caller = PeerRequest.getDefaultInstance();
     private long nextCallId;
 
     /** The request was not sent, so it has had no effect. */
@@ -56,6 +57,14 @@ public final class PeerNetwork implements AutoCloseable {
     /** {@code handler} runs on the loop and must not block. */
     public void listen(Address address, Function<PeerRequest, CompletableFuture<ByteString>> handler) {
         PROTOCOL.listen(transport, address, () -> new Caller(handler));
+    }
+
+    /** Names this process in every later call. */
+    void setCaller(String id, long incarnation) {
+        caller = PeerRequest.newBuilder()
+                .setCallerId(id)
+                .setCallerIncarnation(incarnation)
+                .build();
     }
 
     boolean isConnected(String peerId) {
@@ -93,7 +102,7 @@ public final class PeerNetwork implements AutoCloseable {
             peer.pendingCalls.put(callId, reply);
             Scheduler.Timer timer = loop.schedule(timeout.toNanos(), () -> peer.expireCall(callId));
             reply.whenComplete((_, _) -> timer.cancel());
-            peer.link.send(request.setCallId(callId).build());
+            peer.link.send(request.mergeFrom(caller).setCallId(callId).build());
         });
         return reply;
     }

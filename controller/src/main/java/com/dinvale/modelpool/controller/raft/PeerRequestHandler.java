@@ -29,10 +29,19 @@ public final class PeerRequestHandler {
     }
 
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
+        supervisor
+                .getStopReports()
+                .recordCall(request.getCallerId(), request.getCallerIncarnation(), System.nanoTime());
         return switch (request.getKind()) {
             case GET_STATUS -> {
                 supervisor.recordCallerGroup(Futures.parseBody(RaftGroupSpec.parser(), request.getBody()));
                 yield CompletableFuture.completedFuture(supervisor.getStatus().toByteString());
+            }
+            case REPORT_STOP -> {
+                supervisor
+                        .getStopReports()
+                        .recordStop(request.getCallerId(), request.getCallerIncarnation(), request.getBody());
+                yield CompletableFuture.completedFuture(ByteString.EMPTY);
             }
             case SUSPEND_MEMBER -> runBlocking(supervisor::suspendMember);
             case RESUME_MEMBER -> runBlocking(supervisor::resumeMember);
