@@ -86,14 +86,15 @@ class ControllerRecoveryTest {
         fixture.saveDisk(leader, directory.resolve("base"));
         writeNextValue();
         fixture.saveDisk(leader, directory.resolve("divergent"));
-        // The gateway would prove the rollback, so it loses its memory and its disk.
-        fixture.killNodes(List.of("gateway-0"));
+        // The gateway or the worker would prove the rollback, so both lose their policy.
+        fixture.killNodes(List.of("gateway-0", "worker-0"));
         fixture.killNodes(fixture.getIds());
         for (String id : fixture.getIds()) {
             ControllerFixture.replaceDirectory(directory.resolve("base"), fixture.getDataDirectory(id));
         }
         fixture.startNodes(fixture.getIds());
         fixture.cluster.getProcesses().startNode("gateway-0", true);
+        fixture.startNodes(List.of("worker-0"));
         writeNextValue();
         long revision = writeNextValue();
         fixture.assertValueEverywhere(lastValue);
