@@ -1,7 +1,13 @@
-# A gateway that has just started refuses slowly
+# A gateway that had just started refused slowly
 
-Found by a model-run soak test with 24 restarts of gateways on 4 CPUs: of 59,137 requests, 314 got `POLICY_STALE` after over 160 ms, 37 after their deadline.
+**Found by** a model-run soak test with restarts of gateways on 4 CPUs.
 
-**Open.** The cause is not established: the ports open before the warm-up, so cold code is likely. It was not compared with 0.3.0.
+**Symptom.** In a repeat, 308 of 32,988 overloads took over 160 ms, and 37 came after their deadline. Those examined were `POLICY_STALE`, just after the ports had opened.
 
-**Test.** None.
+**Cause.** The ports opened before the warm-up, so the first requests loaded the classes of the request path.
+
+**Fix.** They open after the warm-up's first 50 batches. The addresses are checked first, so that a gateway whose port is taken does not register. With TLS and another seed, 0 of 13,649 overloads took over 160 ms.
+
+**Cost.** Until then, connections are refused. Readiness is not delayed.
+
+**Test.** `WarmUpTest.getsResultsThroughTheRouterAndItsLinks` checks the signal. The latency is only measured.

@@ -116,6 +116,7 @@ class Pool:
         text = text.replace("global\n", "global\n    nbthread 2\n")
         text = text.replace("bind :8000", f"bind 127.0.0.1:{ports[0]}")
         text = text.replace("bind :8001", f"bind 127.0.0.1:{ports[1]}")
+        text = text.replace(":18000", f":{find_free_port()}")
         for index, gateway in enumerate(self.gateways):
             text = text.replace(f"g{index}:8000", gateway["http"]).replace(f"g{index}:8001", gateway["grpc"])
             text = text.replace(f"verifyhost g{index}", "verifyhost localhost")

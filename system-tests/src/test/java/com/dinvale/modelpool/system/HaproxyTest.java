@@ -40,12 +40,17 @@ class HaproxyTest {
 
     private void startHaproxy(String serverTimeout) throws IOException {
         String address = "127.0.0.1:" + gateway.getLocalPort();
+        int localPort;
+        try (ServerSocket unused = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            localPort = unused.getLocalPort();
+        }
         Path file = Files.writeString(
                 directory.resolve("haproxy.cfg"),
                 Files.readString(TestCluster.CHECKOUT.resolve("deploy/haproxy/haproxy.cfg"))
                         .replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
                         .replaceAll("g\\d:8000.*", address)
                         .replaceAll("g\\d:8001.*", address + " proto h2")
+                        .replace("127.0.0.1:18000", "127.0.0.2:" + localPort)
                         .replaceAll("default-server.*|maxconn.*", "")
                         .replace("global\n", "global\n    maxconn 100\n")
                         .replace("timeout connect 500ms", "timeout connect 10m")
