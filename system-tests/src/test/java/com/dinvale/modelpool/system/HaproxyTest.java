@@ -48,10 +48,11 @@ class HaproxyTest {
                 directory.resolve("haproxy.cfg"),
                 Files.readString(TestCluster.CHECKOUT.resolve("deploy/haproxy/haproxy.cfg"))
                         .replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
-                        .replaceAll("g\\d:8000.*", address)
-                        .replaceAll("g\\d:8001.*", address + " proto h2")
+                        .replaceAll("g\\d:8000.*", address + " no-ssl no-check")
+                        .replaceAll("g\\d:8001.*", address + " no-ssl no-check proto h2")
                         .replace("127.0.0.1:18000", "127.0.0.2:" + localPort)
-                        .replaceAll("default-server.*|maxconn.*", "")
+                        .replaceAll("verify required ca-file \\S+", "verify none")
+                        .replaceAll("maxconn.*", "")
                         .replace("global\n", "global\n    maxconn 100\n")
                         .replace("timeout connect 500ms", "timeout connect 10m")
                         .replace("timeout server 15s", "timeout server " + serverTimeout));
