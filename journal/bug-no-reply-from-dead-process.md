@@ -10,6 +10,6 @@
 
 **Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now repeats a request that fits its buffer, and otherwise answers `DEADLINE`. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so a call above 16 KiB still ends as `UNAVAILABLE`. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway.
 
-**Cost.** A local connection for each REST request, and 3,072 clients on each port. HAProxy's fallback does not name the model's, and a repeat can get an overload although the dead gateway had started it.
+**Cost.** A local connection for each REST request, on port 18000. HAProxy's fallback does not name the model's, and a repeat can get an overload although the dead gateway had started it.
 
 **Test.** `HaproxyTest`. Both tests of `KilledServerTest` are expected to fail.
