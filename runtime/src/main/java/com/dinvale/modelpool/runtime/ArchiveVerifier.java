@@ -9,11 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,6 +23,9 @@ import java.util.zip.CRC32;
 final class ArchiveVerifier implements DirectoryWatch.Listener {
     private static final int BUFFER_BYTES = 64 << 10;
 
+    /** An unlocked file stays pinned for one to two of these periods after its last use. */
+    private static final int RELEASE_PERIOD_MILLIS = 5000;
+
     private final Path directory;
     private final DirectoryWatch watch;
     private final FilePins pins;
@@ -34,7 +34,10 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     /** The paths of the largest archive would not fit the heap. */
     private final Set<Long> fingerprints = new HashSet<>();
 
-    private final Map<Object, FileTime> pinnedTimesByFileKey = new HashMap<>();
+    /** The files in use when the load ended. In this process, their use cannot be distinguished from their pin. */
+    private final Set<Object> loadedFileKeys = new HashSet<>();
+
+    private volatile long evictionCount;
     private boolean changed;
 
     /** The pages of files in use are locked up to {@code lockableBytes}. */
@@ -51,7 +54,6 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         return fingerprint >>> Integer.SIZE;
     }
 
-    /** The modification time reveals a change that has been undone. */
     private long computeFingerprint(Path file) throws IOException {
         CRC32 checksum = new CRC32();
         try (FileChannel channel = FileChannel.open(file, NOFOLLOW_LINKS)) {
@@ -59,8 +61,12 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
                 checksum.update(buffer.flip());
             }
         }
-        return (checksum.getValue() << Integer.SIZE)
-                | Integer.toUnsignedLong(Objects.hash(file, Files.getLastModifiedTime(file)));
+        return computeFingerprint(file, checksum.getValue());
+    }
+
+    /** The modification time reveals a change that has been undone. */
+    private static long computeFingerprint(Path file, long checksum) throws IOException {
+        return (checksum << Integer.SIZE) | Integer.toUnsignedLong(Objects.hash(file, Files.getLastModifiedTime(file)));
     }
 
     @SuppressWarnings("StreamResourceLeak") // The callers close it.
@@ -83,18 +89,65 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
         }
         watch.setReportsOpens(true);
         for (Path file : ProcessTree.listFilesInUse(ProcessHandle.current().pid(), directory)) {
+            loadedFileKeys.add(readAttributes(file).fileKey());
             onOpened(file);
+        }
+        Thread.ofPlatform().name("archive-monitor").daemon().start(this::monitorFiles);
+    }
+
+    /** Reads events as they occur, because a scan between two requests would overflow their queue. */
+    private void monitorFiles() {
+        long releaseNanos = System.nanoTime();
+        while (runCheck(() -> watch.readEvents(this))) {
+            if (System.nanoTime() - releaseNanos > RELEASE_PERIOD_MILLIS * 1_000_000L) {
+                runCheck(this::releaseUnusedPins);
+                releaseNanos = System.nanoTime();
+            }
+            watch.waitForEvent(RELEASE_PERIOD_MILLIS);
         }
     }
 
-    synchronized boolean hasChanged() {
-        try {
+    private void releaseUnusedPins() throws IOException {
+        if (pins.hasUnlockedPins()) {
+            Set<Object> fileKeys = new HashSet<>(loadedFileKeys);
+            for (Path file : ProcessTree.listFilesInUse(
+                    ProcessTree.listDescendants(ProcessHandle.current().pid()), directory)) {
+                fileKeys.add(readAttributes(file).fileKey());
+            }
+            pins.releaseUnusedPins(fileKeys);
+        }
+    }
+
+    private static BasicFileAttributes readAttributes(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+    }
+
+    boolean hasChanged() {
+        return !runCheck(() -> {
             watch.readEvents(this);
-        } catch (IOException | UncheckedIOException e) {
+            evictionCount = pins.verifyEvictedPages();
+        });
+    }
+
+    /** Returns a number that {@link #hasChanged} raises if a page of a file in use was read from the disk again. */
+    long getEvictionCount() {
+        return evictionCount;
+    }
+
+    private interface Check {
+        void run() throws IOException;
+    }
+
+    /** Returns whether the files are still unchanged. */
+    private synchronized boolean runCheck(Check check) {
+        try {
+            check.run();
+        } catch (IOException | UncheckedIOException | InternalError | OutOfMemoryError e) {
+            // An InternalError is a failed read of a mapped page. After any of these, an event may have been lost.
             System.err.println("cannot verify the unpacked artifact: " + e);
             changed = true;
         }
-        return changed;
+        return !changed;
     }
 
     @Override
@@ -104,11 +157,11 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
 
     @Override
     public void onOpened(Path file) throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
-        FileTime pinnedTime = pinnedTimesByFileKey.putIfAbsent(attributes.fileKey(), attributes.lastModifiedTime());
-        changed |= pinnedTime == null
-                ? !pins.pinFile(file, attributes.size()) || !fingerprints.contains(computeFingerprint(file))
-                : !pinnedTime.equals(attributes.lastModifiedTime());
+        BasicFileAttributes attributes = readAttributes(file);
+        FilePins.Pin pin = pins.findPin(attributes);
+        changed |= pin == null
+                ? !fingerprints.contains(computeFingerprint(file, pins.pinFile(file, attributes)))
+                : !pin.recordOpen(attributes);
     }
 
     @Override
@@ -120,6 +173,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
                 onOpened(iterator.next());
             }
         }
+        watch.setReportsOpens(true);
         changed |= !hasExpectedFileCount();
     }
 }

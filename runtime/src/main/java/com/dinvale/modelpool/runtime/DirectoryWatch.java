@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -33,6 +34,9 @@ final class DirectoryWatch {
     private static final int BUFFER_BYTES = 16 << 10;
     private static final MemorySegment READ = Libc.findFunction("read");
 
+    private static final MemorySegment POLL = Libc.findFunction("poll");
+    private static final int POLLIN = 1;
+
     interface Listener {
         void onChanged();
 
@@ -44,6 +48,7 @@ final class DirectoryWatch {
 
     private final int descriptor =
             Libc.callFunction(Libc.findFunction("inotify_init1"), IN_CLOEXEC | IN_NONBLOCK, 0, 0, 0);
+    private final MemorySegment pollRequest = Arena.global().allocateFrom(ValueLayout.JAVA_INT, descriptor, POLLIN);
     private final ByteBuffer events = ByteBuffer.allocateDirect(BUFFER_BYTES).order(ByteOrder.nativeOrder());
     private final Map<Integer, Path> directoriesByWatch = new HashMap<>();
 
@@ -77,6 +82,11 @@ final class DirectoryWatch {
                 directoriesByWatch.put(watch, directory);
             }
         }
+    }
+
+    /** Blocks until there is an event, for at most {@code timeoutMillis}. Any thread may call it at any time. */
+    void waitForEvent(int timeoutMillis) {
+        Libc.callFunction(POLL, pollRequest.address(), 1, timeoutMillis, 0);
     }
 
     /** Passes the events since the previous call to {@code listener}. */

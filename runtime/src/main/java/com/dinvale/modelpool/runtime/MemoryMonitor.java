@@ -1,9 +1,6 @@
 package com.dinvale.modelpool.runtime;
 
 import com.dinvale.modelpool.api.Libc;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -17,11 +14,6 @@ final class MemoryMonitor {
     /** A thread touches less than 4 MiB of new memory in this time. */
     private static final long PERIOD_NANOS = 2_000_000;
 
-    private static final MemorySegment GETRUSAGE = Libc.findFunction("getrusage");
-    private static final int RUSAGE_THREAD = 1;
-    private static final int RUSAGE_FIELD_COUNT = 18;
-    private static final int RUSAGE_MINFLT_INDEX = 8;
-
     /** Among the fields of {@code /proc/PID/stat} that follow the thread's name. */
     private static final int STAT_MINFLT_INDEX = 7;
 
@@ -29,7 +21,7 @@ final class MemoryMonitor {
     final class Registration implements AutoCloseable {
         private final Runnable stopAction;
         private final int threadId;
-        private final long initialFaultCount = getCurrentThreadFaultCount();
+        private final long initialFaultCount = PageFaults.countForCurrentThread();
         private volatile boolean exceeded;
 
         private Registration(int threadId, Runnable stopAction) {
@@ -143,14 +135,6 @@ final class MemoryMonitor {
 
     private static String readStatus() {
         return ProcessTree.readFile(ProcessHandle.current().pid(), "status");
-    }
-
-    private static long getCurrentThreadFaultCount() {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment usage = arena.allocate(ValueLayout.JAVA_LONG, RUSAGE_FIELD_COUNT);
-            Libc.callFunction(GETRUSAGE, RUSAGE_THREAD, usage.address(), 0, 0);
-            return usage.getAtIndex(ValueLayout.JAVA_LONG, RUSAGE_MINFLT_INDEX);
-        }
     }
 
     private static void releaseFreedMemory() {

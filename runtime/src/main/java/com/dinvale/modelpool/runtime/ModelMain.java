@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
 public final class ModelMain {
     private static final long REPEATED_WARM_UP_LIMIT_NANOS = 250_000_000;
+    private static final int MAX_RUN_COUNT = 3;
 
     private final ModelRuntime runtime;
     private final long launchId;
@@ -142,6 +143,25 @@ public final class ModelMain {
     private void runRequest(
             Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
         control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
+            long evictionCount = getEvictionCount();
+            runInference(loaded, batch.duplicate(), control, sink);
+            // A page that was read from the disk during the run may have been evicted again before its check.
+            if (getEvictionCount() == evictionCount) {
+                return;
+            }
+            control.throwIfCancelled();
+        }
+        throw new OperationFailedException("the model's files were evicted from memory during each of " + MAX_RUN_COUNT
+                + " runs, so no result is verified; raise its memory and the worker's RLIMIT_MEMLOCK");
+    }
+
+    private long getEvictionCount() {
+        UnpackedArchive files = archive;
+        return files == null ? 0 : files.getEvictionCount();
+    }
+
+    private void runInference(Model loaded, ByteBuffer batch, RequestControl control, Model.OutputSink sink) {
         try {
             List<String> outputNames = new ArrayList<>(0);
             List<Tensor> inputs = loaded.getSignature().decodeInputs(batch, outputNames);

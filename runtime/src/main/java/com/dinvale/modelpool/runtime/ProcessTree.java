@@ -65,9 +65,14 @@ public final class ProcessTree {
 
     /** Returns the regular files below {@code directory} that a process or its descendants have open or mapped. */
     static Set<Path> listFilesInUse(long pid, Path directory) {
+        List<Integer> pids = new ArrayList<>(listDescendants(pid));
+        pids.add((int) pid);
+        return listFilesInUse(pids, directory);
+    }
+
+    static Set<Path> listFilesInUse(List<Integer> pids, Path directory) {
         Set<Path> files = new HashSet<>();
-        addFilesInUse(pid, files);
-        listDescendants(pid).forEach(descendant -> addFilesInUse(descendant, files));
+        pids.forEach(pid -> addFilesInUse(pid, files));
         files.removeIf(file -> !file.startsWith(directory) || !Files.isRegularFile(file));
         return files;
     }

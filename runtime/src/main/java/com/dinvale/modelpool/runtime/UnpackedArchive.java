@@ -200,4 +200,8 @@ final class UnpackedArchive {
     boolean hasChanged() {
         return verifier.hasChanged();
     }
+
+    long getEvictionCount() {
+        return verifier.getEvictionCount();
+    }
 }

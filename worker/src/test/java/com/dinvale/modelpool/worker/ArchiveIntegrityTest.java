@@ -1,22 +1,28 @@
 package com.dinvale.modelpool.worker;
 
+import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.runtime.ProcessTree;
-import com.dinvale.modelpool.testing.ExpectedFailure;
+import com.dinvale.modelpool.worker.WorkerFixture.Reply;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveIntegrityTest extends ProgramFixture {
     @ParameterizedTest
@@ -70,24 +76,107 @@ class ArchiveIntegrityTest extends ProgramFixture {
         assertThat(runCommand("cat data/weights")).isEqualTo("approved");
     }
 
-    @Test
-    @ExpectedFailure(journal = "bug-unpacked-file-changed.md", message = "locked bytes of a file in use")
-    void fileInUseThatExceedsTheModelsMemoryIsNotReadFromTheDiskAgain() throws IOException {
+    /** The file {@code table} exceeds the model's memory, so its pages are not locked. */
+    private void loadProgramWithTable() throws IOException {
         worker.loadModel(createModel(
                         "modelpool.json",
                         "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
                         "program.py",
                         Path.of("src/test/python/program.py"),
+                        "data/weights",
+                        "approved",
                         "table",
-                        "0".repeat(2 << 20))
+                        "approved" + "0".repeat(2 << 20))
                 .setMemoryBytes(1 << 20));
+    }
+
+    private static boolean runScript(String script) throws IOException {
+        return new ProcessBuilder("sh", "-ec", script)
+                        .redirectError(ProcessBuilder.Redirect.INHERIT)
+                        .start()
+                        .onExit()
+                        .join()
+                        .exitValue()
+                == 0;
+    }
+
+    /** Changes the bytes on the disk, and makes the kernel evict the pages of {@code table}. */
+    private void replaceDiskBytes(String previous, String next) throws IOException {
+        assertThat(runScript("python3 src/test/python/corrupt_disk.py %s %d table %s %s"
+                        .formatted(
+                                directory.resolve("image"),
+                                worker.listProcesses().getFirst().pid(),
+                                previous,
+                                next)))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskThatReturnsOtherBytesForAnUnlockedPageGivesNoWrongResult(boolean transientFault, @TempDir Path disk)
+            throws IOException {
+        assumeTrue(
+                runScript("truncate -s 32m %1$s; mkfs.ext4 -q %1$s; mount -o loop %1$s %2$s"
+                        .formatted(directory.resolve("image"), disk)),
+                "mounting an image needs root");
+        WorkerFixture initialWorker = worker;
+        try (WorkerFixture diskWorker = new WorkerFixture(disk, 1)) {
+            worker = diskWorker;
+            loadProgramWithTable();
+            assertThat(runCommand("head -c 8 table")).isEqualTo("approved");
+            Path home = disk.resolve("run/1/home");
+
+            replaceDiskBytes("approved", "modified");
+            CompletableFuture<Reply> reply =
+                    sendCommand("head -c 8 table | tee $HOME/read; until [ -e $HOME/resume ]; do sleep 0.01; done");
+            waitUntil("the read", () -> home.resolve("read").toFile().length() == 8);
+            assertThat(home.resolve("read")).hasContent("modified");
+            if (transientFault) {
+                replaceDiskBytes("modified", "approved");
+            }
+            Files.createFile(home.resolve("resume"));
+
+            assertThat(reply.join().outputs())
+                    .map(output -> UTF_8.decode(output.getData().position(Integer.BYTES))
+                            .toString())
+                    .isEqualTo(transientFault ? List.of("approved") : List.of());
+        } finally {
+            worker = initialWorker;
+            runScript("umount --lazy " + disk);
+        }
+    }
+
+    private String readMappings() {
+        return ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "maps");
+    }
+
+    @Test
+    void scanOfTheDirectoriesCausesNoVerification() throws IOException {
+        loadProgramWithTable();
+        File files = directory.resolve("run/1/files").toFile();
+
+        // The kernel's queue holds 16,384 events. The pause leaves a busy machine time to read them.
+        for (int count = 0; count < 100; count++) {
+            for (int index = 0; index < 100; index++) {
+                assertThat(new File(files, "data").list()).hasSize(1);
+            }
+            LockSupport.parkNanos(20_000_000);
+        }
+
+        assertThat(runCommand("printf served")).isEqualTo("served");
+        assertThat(readMappings()).doesNotContain("files/data/weights");
+    }
+
+    @Test
+    void fileThatIsNoLongerInUseIsUnpinnedUntilItsNextOpen() throws IOException {
+        loadProgramWithTable();
+        runCommand("head -c 1 table; (sleep 1000 <data/weights >/dev/null &); cat data/weights");
+        assertThat(readMappings()).contains("files/table");
+
+        waitUntil("the release of the pin", () -> !readMappings().contains("files/table"));
 
         runCommand("head -c 1 table");
-
-        String status = ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "status");
-        assertThat(ProcessTree.parseBytes(status, "VmLck"))
-                .as("locked bytes of a file in use")
-                .isGreaterThanOrEqualTo(2 << 20);
+        assertThat(readMappings()).contains("files/table", "files/data/weights");
     }
 
     @Test

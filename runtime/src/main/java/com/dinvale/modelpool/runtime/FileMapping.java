@@ -1,0 +1,97 @@
+package com.dinvale.modelpool.runtime;
+
+import com.dinvale.modelpool.api.Libc;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+
+/**
+ * The cached pages of a file. The kernel removes a page from this mapping when it evicts it, and a read by another
+ * process does not put it back. An access without a page fault therefore proves that the page is the verified one.
+ */
+final class FileMapping {
+    private static final int PROT_READ = 1;
+    private static final int MAP_SHARED = 1;
+    private static final int MIN_PAGE_BYTES = 4096;
+
+    /** The unit that is verified again after an eviction. */
+    private static final int CHUNK_BYTES = 4 << 20;
+
+    final long byteCount;
+    private final long address;
+    private final ByteBuffer[] chunks;
+    private final int[] checksums;
+    private final int[] pageSums;
+
+    @SuppressWarnings("restricted")
+    FileMapping(int descriptor, long byteCount) throws IOException {
+        this.byteCount = byteCount;
+        address = Libc.callWithArguments(
+                Libc.findFunction("mmap"), 0, Math.max(1, byteCount), PROT_READ, MAP_SHARED, descriptor);
+        if (address == -1) {
+            throw new IOException("cannot map a file of " + byteCount + " bytes");
+        }
+        chunks = new ByteBuffer[(int) Math.ceilDiv(byteCount, CHUNK_BYTES)];
+        checksums = new int[chunks.length];
+        pageSums = new int[chunks.length];
+        for (int index = 0; index < chunks.length; index++) {
+            long offset = (long) index * CHUNK_BYTES;
+            chunks[index] = MemorySegment.ofAddress(address + offset)
+                    .reinterpret(Math.min(CHUNK_BYTES, byteCount - offset))
+                    .asByteBuffer();
+        }
+    }
+
+    /** Returns false if {@code RLIMIT_MEMLOCK} forbids it. */
+    boolean lockPages() {
+        return Libc.callFunction(Libc.findFunction("mlock"), address, byteCount, 0, 0) == 0;
+    }
+
+    /** Takes the pages as the verified ones, and returns the CRC-32 of the file, which the caller must check. */
+    long recordChecksums() {
+        CRC32 checksum = new CRC32();
+        for (int index = 0; index < chunks.length; index++) {
+            checksums[index] = computeChecksum(chunks[index]);
+            pageSums[index] = accessPages(chunks[index]);
+            checksum.update(chunks[index].duplicate());
+        }
+        return checksum.getValue();
+    }
+
+    private static int computeChecksum(ByteBuffer chunk) {
+        CRC32 checksum = new CRC32();
+        checksum.update(chunk.duplicate());
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the sum of one byte of each page, because the compiler would remove a read without a use. */
+    private static int accessPages(ByteBuffer chunk) {
+        int sum = 0;
+        for (int offset = 0; offset < chunk.limit(); offset += MIN_PAGE_BYTES) {
+            sum += chunk.get(offset);
+        }
+        return sum;
+    }
+
+    /**
+     * Verifies each chunk whose access raises the calling thread's {@code faultCount}, and returns the new count. Throws
+     * if one differs.
+     */
+    long verifyEvictedPages(long faultCount) throws IOException {
+        for (int index = 0; index < chunks.length; index++) {
+            int pageSum = accessPages(chunks[index]);
+            long previousCount = faultCount;
+            faultCount = PageFaults.countForCurrentThread();
+            if (pageSum != pageSums[index]
+                    || (faultCount != previousCount && computeChecksum(chunks[index]) != checksums[index])) {
+                throw new IOException("the disk has returned other bytes for an evicted page");
+            }
+        }
+        return faultCount;
+    }
+
+    void unmapFile() {
+        Libc.callFunction(Libc.findFunction("munmap"), address, Math.max(1, byteCount), 0, 0);
+    }
+}
