@@ -2,8 +2,10 @@
 
 Found by a model-run black-box test: after `du` over 44,000 files, 9 critical requests got `DEADLINE`.
 
-**Cause.** The inotify queue overflows, so every file is verified before the next result.
+**Cause.** Only a request read the inotify queue. A scan between two requests overflowed it, so every file was verified before the next result.
 
-**Open.** No fix was tried.
+**Fix.** A thread reads the events as they occur. After `du` or `find` over 49,000 files in 9,800 directories, the next request took 3 to 4 ms, as any other.
 
-**Test.** None.
+**Limit.** inotify does not say who opened a file. A scan that reads the files, or one during a preemption of the replica, still has them verified, and requests wait for what the thread has not done yet.
+
+**Test.** `ArchiveIntegrityTest.scanOfTheDirectoriesCausesNoVerification`.

@@ -13,6 +13,11 @@ Recorded by the project's conformance run. With the test data of onnx 1.22, 1,50
 | 2 `Resize` that downsample by `scales` with `align_corners` | Other values, such as 4 for 3.14 |
 | 1 `MaxUnpool` with `output_shape` | Elements at other indexes |
 
-**Open.** The last three need a change of ONNX Runtime. Refusing such graphs was rejected: whether `Resize` differs depends on the request's scales, and models that were validated on ONNX Runtime would stop loading.
+**The last three follow the operators' specification, and the test data does not.** ONNX Runtime excludes the three cases from its own tests.
 
-**Test.** `OnnxConformanceTest`, expected to fail.
+- `Resize`: the specification gives `x_original = x_resized * (length_original - 1) / (length_resized - 1)`, with `length_resized` "the length of the resized tensor". For 4 elements and a scale of 0.6 that is 1 * 3 / (2 - 1), the last element, which the pool returns. The test data divides by 2.4 - 1, so its corners are not aligned. Its author [intended that](https://github.com/onnx/onnx/issues/2462), but opset 19 calls the fractional length `output_width` and does not use it in this formula.
+- `MaxUnpool`: the specification says that pooling its result "should give back the original input". For `MaxPool` and then `MaxUnpool` of a 5 by 5 image, the pool returns each maximum to its index. The reference evaluator of onnx 1.21, which follows the test data, raised `IndexError` for one image, and for another moved two of four maxima to other windows. ONNX Runtime once behaved like the test data, and [fixed that as a bug](https://github.com/microsoft/onnxruntime/pull/2193).
+
+Rewriting such graphs would therefore make right results wrong, and a refusal would stop models that work. The runtime is unchanged.
+
+**Test.** `OnnxConformanceTest` checks the specification's formula and the round trip. It replaces a test that expected the test data's 3.14.

@@ -4,6 +4,19 @@ Found by a model-run black-box test: MobileNetV2 took 20 ms instead of 7 to 9 wi
 
 **Cause.** The [fix of fragmentation](bug-onnx-heap-fragmentation.md) maps and faults in each tensor above a 64th of the memory.
 
-**Open.** An attempt to keep free space at the top of the heap gained nothing (24 ms against 10 ms with 2 GiB); the reason is unknown. A larger `memory` avoids it.
+**Open.** A larger `memory` avoids it. These attempts ran a network of MobileNetV2's shape with a batch of 4 and 256 MiB, and a loop of 2,000 tiny steps on four slots. The figures are median CPU times in two alternating runs on a busy machine, with glibc 2.36.
+
+| Allocator | Network, ms | Its page faults | Loop, ms |
+|---|---|---|---|
+| As in 0.3.0 | 23, 24 | 570, 708 | 11, 10 |
+| Current | 54, 53 | 10,962, 11,040 | 9, 11 |
+| 128 MiB of free space kept within the heap, without `tcache` and fast bins | 24, 23 | 3, 3 | 18, 20 |
+| Transparent huge pages (`glibc.malloc.hugetlb=1`) | 31, 32 | 2,251, 2,444 | 10, 10 |
+
+- Free space alone gained little, also with a smaller `tcache`. `posix_memalign` presumably leaves cached remainders beside each tensor, so that its hole is too small for the next of the same size. Without those caches, small operators take twice as long, and the free space must be added to the hard limit.
+- A huge page counts as one fault, so `MemoryMonitor` could no longer tell which request has taken the memory, and could stop a valid one.
+- An allocator in Java could cache mappings, but cannot throw the C++ exception for a failed allocation. It was not built.
+
+None was kept: each gives up some of the memory limit's correctness for speed.
 
 **Test.** `ContainmentTest.largeTensorsReuseThePagesOfEarlierRequests` of the worker, expected to fail.

@@ -8,8 +8,10 @@ Found by a model-run black-box test of workers: after a write through a hard lin
 
 Rejected: a watch or lease for every file (50,000 exceed common limits), and locking every file (weights that are read once would take their memory twice).
 
-**Still open.** Pages are locked only up to the model's `memory` and `RLIMIT_MEMLOCK`. Beyond that, a disk that silently returns other bytes after the check goes unnoticed; checking such a file for each result would read all of it each time. On a file system without leases, a file that stays open can be changed through a hard link.
+Pages are locked only up to the model's `memory` and `RLIMIT_MEMLOCK`. Checking the others for each result would read all of them each time, so `FileMapping` detects their eviction instead. It keeps them mapped, and reads one byte of each page before a result. Only an evicted page causes a fault, even if the program has read it again since. Its 4 MiB are then verified, and the request runs again, because the wrong page may itself have been evicted before the check.
 
-**Cost.** A load reads its files once more, the first request that opens a file waits for its check, and files in use stay in memory.
+**Still open.** During the load, a page can be evicted, read wrongly by the program, evicted again, and read correctly by the final check. Failing each load that sees an eviction would close this, but a model whose weights do not fit the machine twice would then never load; that was not built. The same holds between a file's open and its pin, which a thread takes at once. On a file system without leases, a file that stays open can be changed through a hard link.
 
-**Test.** `ArchiveIntegrityTest`; `fileInUseThatExceedsTheModelsMemoryIsNotReadFromTheDiskAgain` is expected to fail.
+**Cost.** A load reads its files once more, the first request that opens a file waits for its check, and files in use stay in memory. With 768 MiB of unlocked files in use, the median of 200 requests rose from 3.6 to 8.4 ms (one run, busy machine). A request whose files are evicted in each of three runs fails.
+
+**Test.** `ArchiveIntegrityTest`, which changes the image of a loop device. `diskThatReturnsOtherBytesOnceDuringTheLoadGivesNoWrongResult` is expected to fail.

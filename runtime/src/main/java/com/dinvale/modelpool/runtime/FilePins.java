@@ -88,25 +88,30 @@ final class FilePins {
 
     /** Verifies the pages that were evicted, and returns how often that has happened so far. Throws if one differs. */
     long verifyEvictedPages() throws IOException {
-        long initialFaultCount = PageFaults.countForCurrentThread();
+        long faultCount = PageFaults.countForCurrentThread();
         for (Pin pin : pinsByFileKey.values()) {
             if (!pin.locked) {
-                long faultCount = pin.mapping.verifyEvictedPages(initialFaultCount);
-                evictionCount += faultCount == initialFaultCount ? 0 : 1;
-                initialFaultCount = faultCount;
+                faultCount = verifyPin(pin, faultCount);
             }
         }
         return evictionCount;
     }
 
+    /** Takes and returns the calling thread's count of page faults. */
+    private long verifyPin(Pin pin, long previousFaultCount) throws IOException {
+        long faultCount = pin.mapping.verifyEvictedPages(previousFaultCount);
+        evictionCount += faultCount == previousFaultCount ? 0 : 1;
+        return faultCount;
+    }
+
     /** Unlocked pins cost time for each result. Releases those of the files that were not opened since the previous call, except {@code fileKeysInUse}. */
     void releaseUnusedPins(Set<Object> fileKeysInUse) throws IOException {
-        // A request that is still running may have read them.
-        long _ = verifyEvictedPages();
         for (Iterator<Map.Entry<Object, Pin>> entries = pinsByFileKey.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Object, Pin> entry = entries.next();
             Pin pin = entry.getValue();
             if (!pin.locked && !pin.recentlyOpened && !fileKeysInUse.contains(entry.getKey())) {
+                // A request that is still running may have read the file.
+                long _ = verifyPin(pin, PageFaults.countForCurrentThread());
                 pin.mapping.unmapFile();
                 entries.remove();
             }

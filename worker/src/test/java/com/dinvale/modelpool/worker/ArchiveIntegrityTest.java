@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.runtime.ProcessTree;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.WorkerFixture.Reply;
 import java.io.File;
 import java.io.IOException;
@@ -18,13 +20,18 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveIntegrityTest extends ProgramFixture {
+    private static final String READ_COMMAND =
+            "head -c 8 table | tee $HOME/read; until [ -e $HOME/resume ]; do sleep 0.01; done";
+
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void fileThatIsChangedThroughAHardLinkGivesNoResult(boolean readEarlier, boolean mapped) throws IOException {
@@ -77,17 +84,18 @@ class ArchiveIntegrityTest extends ProgramFixture {
     }
 
     /** The file {@code table} exceeds the model's memory, so its pages are not locked. */
-    private void loadProgramWithTable() throws IOException {
-        worker.loadModel(createModel(
+    private ModelPolicy.Builder createModelWithTable(String loadCommand) throws IOException {
+        return createModel(
                         "modelpool.json",
-                        "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
+                        "{\"protocol_version\": 1, \"command\": [\"sh\", \"-c\", \"%s; exec python3 program.py\"]}"
+                                .formatted(loadCommand),
                         "program.py",
                         Path.of("src/test/python/program.py"),
                         "data/weights",
                         "approved",
                         "table",
                         "approved" + "0".repeat(2 << 20))
-                .setMemoryBytes(1 << 20));
+                .setMemoryBytes(1 << 20);
     }
 
     private static boolean runScript(String script) throws IOException {
@@ -111,39 +119,76 @@ class ArchiveIntegrityTest extends ProgramFixture {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void diskThatReturnsOtherBytesForAnUnlockedPageGivesNoWrongResult(boolean transientFault, @TempDir Path disk)
-            throws IOException {
+    /** Replaces the worker with one whose files are on a disk image. */
+    private void mountImage() throws IOException {
+        Path mountPoint = Files.createDirectory(directory.resolve("disk"));
         assumeTrue(
                 runScript("truncate -s 32m %1$s; mkfs.ext4 -q %1$s; mount -o loop %1$s %2$s"
-                        .formatted(directory.resolve("image"), disk)),
+                        .formatted(directory.resolve("image"), mountPoint)),
                 "mounting an image needs root");
-        WorkerFixture initialWorker = worker;
-        try (WorkerFixture diskWorker = new WorkerFixture(disk, 1)) {
-            worker = diskWorker;
-            loadProgramWithTable();
-            assertThat(runCommand("head -c 8 table")).isEqualTo("approved");
-            Path home = disk.resolve("run/1/home");
+        worker.close();
+        worker = new WorkerFixture(mountPoint, 1);
+    }
 
-            replaceDiskBytes("approved", "modified");
-            CompletableFuture<Reply> reply =
-                    sendCommand("head -c 8 table | tee $HOME/read; until [ -e $HOME/resume ]; do sleep 0.01; done");
-            waitUntil("the read", () -> home.resolve("read").toFile().length() == 8);
-            assertThat(home.resolve("read")).hasContent("modified");
-            if (transientFault) {
-                replaceDiskBytes("modified", "approved");
-            }
-            Files.createFile(home.resolve("resume"));
+    @AfterEach
+    void unmountImage() throws IOException {
+        runScript("umount --lazy --quiet " + directory.resolve("disk") + " 2>/dev/null");
+    }
 
-            assertThat(reply.join().outputs())
-                    .map(output -> UTF_8.decode(output.getData().position(Integer.BYTES))
-                            .toString())
-                    .isEqualTo(transientFault ? List.of("approved") : List.of());
-        } finally {
-            worker = initialWorker;
-            runScript("umount --lazy " + disk);
+    static boolean canMountImages() throws IOException {
+        return runScript("command -v mkfs.ext4; test -w $(losetup --find || echo /nonexistent); unshare --mount true");
+    }
+
+    /** Lets {@link #READ_COMMAND} end once it has read the wrong bytes. */
+    private void resumeAfterWrongRead(boolean restoresBytes) throws IOException {
+        Path home = directory.resolve("disk/run/1/home");
+        waitUntil("the read", () -> home.resolve("read").toFile().length() == 8);
+        assertThat(home.resolve("read")).hasContent("modified");
+        if (restoresBytes) {
+            replaceDiskBytes("modified", "approved");
         }
+        Files.createFile(home.resolve("resume"));
+    }
+
+    private static List<String> listTexts(CompletableFuture<Reply> reply) {
+        return reply.join().outputs().stream()
+                .map(output ->
+                        UTF_8.decode(output.getData().position(Integer.BYTES)).toString())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledIf("canMountImages")
+    void diskThatReturnsOtherBytesForAnUnlockedPageGivesNoWrongResult(boolean transientFault) throws IOException {
+        mountImage();
+        worker.loadModel(createModelWithTable("true"));
+        assertThat(runCommand("head -c 8 table")).isEqualTo("approved");
+
+        replaceDiskBytes("approved", "modified");
+        CompletableFuture<Reply> reply = sendCommand(READ_COMMAND);
+        resumeAfterWrongRead(transientFault);
+
+        assertThat(listTexts(reply)).isEqualTo(transientFault ? List.of("approved") : List.of());
+    }
+
+    @Test
+    @EnabledIf("canMountImages")
+    @ExpectedFailure(journal = "bug-unpacked-file-changed.md", message = "bytes that the load has read")
+    void diskThatReturnsOtherBytesOnceDuringTheLoadGivesNoWrongResult() throws IOException {
+        mountImage();
+        Path trigger = directory.resolve("disk/run/1/home/trigger");
+        worker.startLoad(createModelWithTable("mkfifo $HOME/trigger; cat $HOME/trigger; " + READ_COMMAND));
+        waitUntil("the program to start", () -> Files.exists(trigger));
+
+        replaceDiskBytes("approved", "modified");
+        Files.writeString(trigger, "");
+        resumeAfterWrongRead(true);
+        waitUntil("the load to end", () -> worker.isReady("model") || !worker.failures.isEmpty());
+
+        assertThat(listTexts(sendCommand("cat $HOME/read")))
+                .as("bytes that the load has read")
+                .doesNotContain("modified");
     }
 
     private String readMappings() {
@@ -152,7 +197,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
 
     @Test
     void scanOfTheDirectoriesCausesNoVerification() throws IOException {
-        loadProgramWithTable();
+        worker.loadModel(createModelWithTable("true"));
         File files = directory.resolve("run/1/files").toFile();
 
         // The kernel's queue holds 16,384 events. The pause leaves a busy machine time to read them.
@@ -169,7 +214,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
 
     @Test
     void fileThatIsNoLongerInUseIsUnpinnedUntilItsNextOpen() throws IOException {
-        loadProgramWithTable();
+        worker.loadModel(createModelWithTable("true"));
         runCommand("head -c 1 table; (sleep 1000 <data/weights >/dev/null &); cat data/weights");
         assertThat(readMappings()).contains("files/table");
 

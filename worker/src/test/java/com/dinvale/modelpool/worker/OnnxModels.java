@@ -14,6 +14,7 @@ final class OnnxModels {
     private static final int BOOL = 9;
     private static final int GRAPH = 5;
     private static final int STRING = 3;
+    private static final int INTS = 7;
 
     private OnnxModels() {}
 
@@ -65,10 +66,10 @@ final class OnnxModels {
         return writeModel(file, graph);
     }
 
-    /** The model resizes {@code x} by {@code scales}, with linear interpolation and aligned corners. */
-    static Path writeResize(Path file) throws IOException {
+    /** The model resizes {@code x} by {@code scales}, with {@code interpolation} and aligned corners. */
+    static Path writeResize(Path file, String interpolation) throws IOException {
         ByteString floats = encode(1, encode(1, FLOAT));
-        ByteString mode = encode(1, "mode", 4, "linear", 20, STRING);
+        ByteString mode = encode(1, "mode", 4, interpolation, 20, STRING);
         ByteString corners = encode(1, "coordinate_transformation_mode", 4, "align_corners", 20, STRING);
         return writeModel(
                 file,
@@ -77,6 +78,22 @@ final class OnnxModels {
                         2, "resize",
                         11, encode(1, "x", 2, floats),
                         11, encode(1, "scales", 2, floats),
+                        12, encode(1, "y", 2, floats)));
+    }
+
+    /** The model pools {@code x} in windows of 2 by 2, and unpools the result to the shape of {@code x}. */
+    static Path writePoolAndUnpool(Path file) throws IOException {
+        ByteString floats = encode(1, encode(1, FLOAT));
+        ByteString kernel = encode(1, "kernel_shape", 8, 2, 8, 2, 20, INTS);
+        ByteString strides = encode(1, "strides", 8, 2, 8, 2, 20, INTS);
+        return writeModel(
+                file,
+                encode(
+                        1, encode(1, "x", 2, "pooled", 2, "indexes", 4, "MaxPool", 5, kernel, 5, strides),
+                        1, encode(1, "x", 2, "shape", 4, "Shape"),
+                        1, encode(1, "pooled", 1, "indexes", 1, "shape", 2, "y", 4, "MaxUnpool", 5, kernel, 5, strides),
+                        2, "unpool",
+                        11, encode(1, "x", 2, floats),
                         12, encode(1, "y", 2, floats)));
     }
 
