@@ -95,12 +95,14 @@ record ForcedRestore(
      */
     private static ReplicatedState dropOutdatedRollouts(ReplicatedState stored, ReplicatedState recovered) {
         ControllerState.Builder next = recovered.message().toBuilder().clearRollouts();
+        // A later revision may have undone and repeated a halted rollout.
+        boolean unchanged = stored.policy().getRevision() == recovered.policy().getRevision();
         for (ModelPolicy model : recovered.policy().getPolicy().getModelsList()) {
             RolloutRecord record = stored.rollouts().findRecord(model.getName());
             if (record != null
                     && RolloutRecords.matchesPolicy(record, model)
                     && (record.getActive().getStage() == Stage.COMPLETE
-                            || record.getActive().getStage() == Stage.HALTED)) {
+                            || (unchanged && record.getActive().getStage() == Stage.HALTED))) {
                 next.addRollouts(record);
             }
         }

@@ -167,14 +167,7 @@ class ForcedRestoreTest {
     @CsvSource({"COMPLETE, false, 1", "HALTED, false, 1", "UNCHECKED, false, 0", "COMPLETE, true, 0"})
     void backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated(
             VersionProgress.Stage stage, boolean changedSinceBackup, int expectedCount) {
-        RolloutRecord record = RolloutRecord.newBuilder()
-                .setModel("triage")
-                .setActive(VersionProgress.newBuilder()
-                        .setStage(stage)
-                        .setVersion(ReplicaVersion.newBuilder().setDigest("revoked-after")))
-                .build();
-        ReplicatedState recorded = backup.applyCommand(
-                StateCommand.newBuilder().addRollouts(record).build());
+        ReplicatedState recorded = recordRollout(stage);
 
         ReplicatedState restored = new ForcedRestore(
                         recorded, pollGateway(changedSinceBackup ? newest : backup), true, false, false)
@@ -195,6 +188,28 @@ class ForcedRestoreTest {
                         .selectState(running, true)
                         .warnings())
                 .anyMatch(warning -> warning.contains("token 'revoked'"));
+    }
+
+    @Test
+    void haltIsDroppedIfALaterRevisionMayHaveRepeatedTheRollout() {
+        ReplicatedState halted = recordRollout(VersionProgress.Stage.HALTED);
+        ReplicatedState repeated = approveOnly(newest, "revoked-after");
+
+        ReplicatedState restored = new ForcedRestore(halted, pollGateway(repeated), true, false, false)
+                .selectState(null, false)
+                .state();
+
+        assertThat(restored.message().getRolloutsList()).isEmpty();
+    }
+
+    private ReplicatedState recordRollout(VersionProgress.Stage stage) {
+        return backup.applyCommand(StateCommand.newBuilder()
+                .addRollouts(RolloutRecord.newBuilder()
+                        .setModel("triage")
+                        .setActive(VersionProgress.newBuilder()
+                                .setStage(stage)
+                                .setVersion(ReplicaVersion.newBuilder().setDigest("revoked-after"))))
+                .build());
     }
 
     @Test
