@@ -17,7 +17,7 @@ revision whose models equal the pool's was rejected: two callers that increment 
 
 **No fix is possible** for a success reply that is lost after that commit. The leader sees the same requests if the reply
 arrived and a second caller then sends them, and must not replace the first one's secret. The repetition gets 409 or 412,
-which say what to do. It also does after a restore or a change of members, whose state may predate the reply.
+which say what to do. It also does after a forced restore, whose state may predate the reply.
 
 The first version compared the bodies' bytes. Its test passed and the command still failed, because each run of the command
 orders the JSON fields differently; credentials are compared as parsed JSON.

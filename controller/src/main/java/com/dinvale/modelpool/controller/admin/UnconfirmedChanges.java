@@ -70,12 +70,9 @@ final class UnconfirmedChanges {
                         Author.SYSTEM, _ -> StateCommand.newBuilder().setAcknowledgedRequestSha256(hash));
     }
 
-    /** An entry of an earlier epoch may come from a backup that was saved just before the success reply. */
     private static Optional<UnacknowledgedChange> findEntry(ReplicatedState state, ByteString hash) {
-        long epoch = state.policy().getRevision() >> ReplicatedState.EPOCH_SHIFT;
         return state.message().getUnacknowledgedChangesList().stream()
-                .filter(entry -> entry.getRequestSha256().equals(hash)
-                        && entry.getRevision() >> ReplicatedState.EPOCH_SHIFT == epoch)
+                .filter(entry -> entry.getRequestSha256().equals(hash))
                 .findAny();
     }
 

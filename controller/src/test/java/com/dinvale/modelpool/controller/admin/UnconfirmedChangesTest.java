@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
+import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
@@ -70,6 +71,24 @@ class UnconfirmedChangesTest implements StateWriter {
         beginTerm();
 
         assertRepetitionGivesTheSecret();
+    }
+
+    @Test
+    void repetitionAfterAChangeOfMembersGivesASecret() {
+        state = state.applyCommand(
+                state.createHandover(RaftGroupSpec.newBuilder().setEpoch(2).build())
+                        .build());
+        beginTerm();
+
+        assertRepetitionGivesTheSecret();
+    }
+
+    @Test
+    void restoredStateMayPredateTheReplyAndSoKeepsTheSecret() {
+        state = ReplicatedState.parseState(state.moveToEpoch(2, HistoryEntry.getDefaultInstance()));
+        beginTerm();
+
+        assertThatThrownBy(() -> sendRequest("POST", "/v1/keys").join()).hasMessageContaining("there is already a key");
     }
 
     private void assertRepetitionGivesTheSecret() {

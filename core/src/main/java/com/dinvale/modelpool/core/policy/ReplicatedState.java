@@ -166,6 +166,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
         long revision = epoch << EPOCH_SHIFT;
         ControllerState.Builder next = message.toBuilder()
                 .clearSuccessor()
+                // A restored state may predate the success replies.
+                .clearUnacknowledgedChanges()
                 // Two restores can choose the same epoch; the time tells them apart.
                 .setPolicy(PolicyLineage.extendLineage(
                         policy.getPolicy().toBuilder().setRevision(revision), entry.getTimeMillis(), true))
