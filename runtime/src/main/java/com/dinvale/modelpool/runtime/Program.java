@@ -8,14 +8,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A model's own program and all that it starts. They get the CPUs of the slots that their requests hold, are stopped
- * while every request is suspended, and end together with this process. Thread-safe.
+ * while every request is suspended or while they have none and exceed their {@link BackgroundCpuBudget},
+ * and end together with this process. Thread-safe.
  *
  * <p>They form a process group with this process, so a signal that drains the worker's group does not reach them. This
  * process adopts their orphans, so none leaves the tree.
@@ -23,6 +26,9 @@ import java.util.concurrent.locks.LockSupport;
 final class Program {
     private static final Duration TICK = Duration.ofMillis(100);
     private static final long KILL_POLL_NANOS = 1_000_000;
+
+    /** An allowance outlasts its inputs by 1 to 2 times this. */
+    private static final int ALLOWANCE_TICK_COUNT = 10;
 
     /** A program that something else has stopped for this long is hung. */
     private static final long STOPPED_TIMEOUT_NANOS = 1_500_000_000;
@@ -39,8 +45,13 @@ final class Program {
 
     private BitSet cpus = new BitSet();
     private boolean stopped;
-    private long inputBytes;
-    private volatile long allowedInputBytes;
+    private final InputAllowance allowance = new InputAllowance(this::listProcesses);
+    private volatile long allowanceBytes;
+
+    /** Null while the program loads. */
+    private @Nullable BackgroundCpuBudget cpuBudget;
+
+    private boolean cpuBudgetExhausted;
 
     /** Must be called on the main thread, because the program dies with the thread that starts it. */
     Program(
@@ -100,20 +111,28 @@ final class Program {
 
     /** Raises the limits of the tree for a request, as the worker does for this process. */
     synchronized void addInputs(long byteCount) {
-        inputBytes += byteCount;
-        if (inputBytes - allowedInputBytes >= ModelProtocol.INPUT_STEP_BYTES) {
-            allowedInputBytes = inputBytes;
+        allowance.addInputs(byteCount);
+        applyAllowance();
+    }
+
+    private synchronized void reduceAllowance() {
+        allowance.reduceAllowance();
+        applyAllowance();
+    }
+
+    private void applyAllowance() {
+        if (allowanceBytes != allowance.getAllowedBytes()) {
+            allowanceBytes = allowance.getAllowedBytes();
             ProcessTree.visitAll(
-                    this::listProcesses, child -> Linux.setDataLimit(child, dataLimitBytes + getAllowanceBytes()));
+                    this::listProcesses, child -> Linux.setDataLimit(child, dataLimitBytes + allowanceBytes));
         }
     }
 
-    private long getAllowanceBytes() {
-        return ModelProtocol.REQUEST_COPY_COUNT * allowedInputBytes;
-    }
-
     synchronized void removeRequest(int threadId, long byteCount) {
-        inputBytes -= byteCount;
+        allowance.removeInputs(byteCount);
+        if (cpuBudget == null) {
+            cpuBudget = new BackgroundCpuBudget(BackgroundCpuBudget.readCpuNanos(listProcesses()));
+        }
         requests.remove(threadId);
         applyRequests();
     }
@@ -125,7 +144,10 @@ final class Program {
         if (!heldCpus.isEmpty()) {
             bindTree(heldCpus);
         }
-        boolean stop = !requests.isEmpty() && heldCpus.isEmpty();
+        if (cpuBudget != null) {
+            cpuBudget.setHeldSlotCount(Collections.frequency(requests.values(), true));
+        }
+        boolean stop = (!requests.isEmpty() || cpuBudgetExhausted) && heldCpus.isEmpty();
         if (stop != stopped) {
             stopped = stop;
             sendSignal(stop ? Linux.SIGSTOP : Linux.SIGCONT);
@@ -151,6 +173,7 @@ final class Program {
 
     private void monitorTree() {
         PauseAwareClock clock = new PauseAwareClock(System::nanoTime, TICK.toNanos());
+        long tickCount = 0;
         for (long runningNanos = clock.getNanos(); ; exitIfProgramEnds(TICK)) {
             if (Linux.getParentPid() != parentPid) {
                 System.exit(1);
@@ -158,8 +181,8 @@ final class Program {
             List<Integer> pids = listProcesses();
             pids.stream().filter(child -> child != process.pid()).forEach(Linux::reapChild);
             // The first sum counts pages that forked processes share more than once. The second is slow to read.
-            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes + getAllowanceBytes()
-                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes + getAllowanceBytes()) {
+            if (sumBytes(pids, "status", "RssAnon", "RssShmem") > limitBytes + allowanceBytes
+                    && sumBytes(pids, "smaps_rollup", "Pss_Anon", "Pss_Shmem") > limitBytes + allowanceBytes) {
                 System.exit(ModelProtocol.OUT_OF_MEMORY_STATUS);
             }
             if (!isStoppedByOthers()) {
@@ -168,6 +191,17 @@ final class Program {
                 System.exit(ModelProtocol.STOPPED_STATUS);
             }
             releaseIdleCpus();
+            chargeCpuTime(BackgroundCpuBudget.readCpuNanos(pids));
+            if (++tickCount % ALLOWANCE_TICK_COUNT == 0) {
+                reduceAllowance();
+            }
+        }
+    }
+
+    private synchronized void chargeCpuTime(long cpuNanos) {
+        if (cpuBudget != null && cpuBudget.chargeCpuTime(cpuNanos) != cpuBudgetExhausted) {
+            cpuBudgetExhausted = !cpuBudgetExhausted;
+            applyRequests();
         }
     }
 

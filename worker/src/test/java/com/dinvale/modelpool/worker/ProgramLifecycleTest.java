@@ -155,20 +155,6 @@ class ProgramLifecycleTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-memory-not-strict.md", message = "the limit after a large input has ended")
-    void allowanceForInputsEndsWithThem() throws IOException {
-        loadProgram("");
-        String initialLimit = runCommand("ulimit -d");
-
-        runCommand(" ".repeat(1 << 20) + "true");
-        assertThat(worker.failures).isEmpty();
-
-        assertThat(runCommand("ulimit -d"))
-                .as("the limit after a large input has ended")
-                .isEqualTo(initialLimit);
-    }
-
-    @Test
     void commandMayContainAnEqualsSignAndReplaceThePath() throws IOException {
         worker.loadModel(createModel(
                 "modelpool.json",

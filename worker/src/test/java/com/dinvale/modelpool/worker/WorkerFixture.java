@@ -42,6 +42,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** A worker core with real model processes. The caller is its leader and its gateway; a digest is a file's path. */
@@ -200,6 +201,14 @@ final class WorkerFixture implements AutoCloseable {
                 .filter(replica -> replica.getModel().equals(name))
                 .mapToLong(replica -> replica.getPeakMemoryBytes())
                 .sum();
+    }
+
+    /** Runs {@code action} on the loop, so that no tick of the watchdog intervenes. */
+    void runOnLoop(Consumer<ModelProcesses> action) {
+        loop.callAndWait(() -> {
+            action.accept(processes);
+            return null;
+        });
     }
 
     long getReservedBytes() {

@@ -50,6 +50,9 @@ final class ChildProcess {
     /** The processes of the program at the last tick, in case the model process dies first. Confined to the launcher. */
     private final Map<Integer, ProcessHandle> descendants = new HashMap<>();
 
+    /** Confined to the launcher. */
+    private final ProgramPeak programPeak = new ProgramPeak();
+
     private volatile long descendantPeakBytes;
     private @Nullable Process process;
     private boolean killed;
@@ -169,7 +172,7 @@ final class ChildProcess {
         return process == null || !process.isAlive() ? "" : ProcessTree.readFile(process.pid(), "status");
     }
 
-    /** Returns the sum of the peak sizes of the program's processes at the previous call, and samples them again. */
+    /** Returns the peak memory of the program's processes at the previous call, and samples them again. */
     long sampleDescendants() {
         Process child = process;
         if (hasProgram && child != null) {
@@ -178,9 +181,7 @@ final class ChildProcess {
                 descendants.values().removeIf(descendant -> !descendant.isAlive());
                 pids.forEach(pid -> descendants.computeIfAbsent(
                         pid, key -> ProcessHandle.of(key).orElse(null)));
-                descendantPeakBytes = pids.stream()
-                        .mapToLong(pid -> ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmHWM"))
-                        .sum();
+                descendantPeakBytes = programPeak.samplePeakBytes(pids);
             });
         }
         return descendantPeakBytes;

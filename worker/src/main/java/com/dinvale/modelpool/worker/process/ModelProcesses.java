@@ -64,11 +64,12 @@ public final class ModelProcesses implements AutoCloseable {
         // A socket's path is limited to 107 bytes, which a data directory may exceed.
         listener = listen("/proc/self/fd/" + directoryDescriptor + "/" + ModelProtocol.SOCKET_NAME);
         watchdogClock = new PauseAwareClock(loop::getNanos, ProcessLimits.DEFAULT.tickNanos());
-        watchdog = loop.scheduleRepeating(ProcessLimits.DEFAULT.tickNanos(), this::checkProcesses);
+        watchdog = loop.scheduleRepeating(
+                ProcessLimits.DEFAULT.tickNanos(), () -> checkProcesses(watchdogClock.takeElapsedNanos()));
     }
 
-    private void checkProcesses() {
-        long elapsedNanos = watchdogClock.takeElapsedNanos();
+    /** Runs one tick of the watchdog, which counts as {@code elapsedNanos}. */
+    public void checkProcesses(long elapsedNanos) {
         List.copyOf(processesByLaunchId.values()).forEach(process -> process.checkHealth(elapsedNanos));
     }
 
