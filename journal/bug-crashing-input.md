@@ -11,8 +11,14 @@ process. `InputQuarantine` attributes a crash to the input that was in more cras
 quarantines it; other crashes need two. A kill from outside counts only if one request meets two, because otherwise killing two processes would
 quarantine a frequent input.
 
-**Still open.** A critical request can be hedged before its first crash is known. The worker reads the exit status from `/proc` at each probe, which
-took the run through two gateways from 3 crashes to 2, not to 1. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
+**No fix is possible** for two remainders.
+
+- A critical request can be hedged before its first crash is known. Until a replica crashes, the gateway and the worker see the same as for a replica that
+  is merely stalled: no result and no progress. That one needs the hedge to meet its deadline; this one needs none. The worker reads the exit status
+  from `/proc` at each probe, which shortens that time, but a process that waits for a CPU between its fault and its exit still outlasts it. So on busy
+  CPUs one input sometimes crashes a second replica. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
+- A fatal signal that the input has not caused, such as a sporadic `SIGSEGV`, quarantines that input for a minute. Only a second execution can
+  distinguish it from one that the input causes, and that execution then crashes a second replica. The caller gets `MODEL_FAILED` with the fallback.
 
 **Cost.** A request that is alone in a process that raises a fatal signal is not retried, even if the input was not the cause.
 `--model-java-options=-XX:-SuppressFatalErrorMessage` restores the report. Workers of 0.3.0 report no inputs, so their crashes quarantine nothing.
