@@ -54,7 +54,7 @@ class ProgramResourcesTest extends ProgramFixture {
                 retained, parse_json = [], json.loads
                 json.loads = lambda body: (len(body) > 1 << 20 and retained.append(body * 2), parse_json(body))[1]""");
 
-        assertThat(waitForReducedAllowanceKibibytes()).isGreaterThanOrEqualTo(2 * LARGE_PADDING.length() >> 10);
+        assertThat(waitForReducedAllowanceKibibytes()).isGreaterThanOrEqualTo(2 * LARGE_PADDING.length() / 1024);
     }
 
     @Test
@@ -83,7 +83,7 @@ class ProgramResourcesTest extends ProgramFixture {
         long endNanos = System.nanoTime() + 1_500_000_000;
         waitUntil("three ticks of the watchdog", () -> System.nanoTime() - endNanos > 0);
 
-        assertThat(worker.getPeakMemoryBytes("model")).isLessThan(2 * 48 << 20);
+        assertThat(worker.getPeakMemoryBytes("model")).isLessThan(96 << 20);
     }
 
     @Test
