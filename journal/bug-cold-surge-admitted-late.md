@@ -7,8 +7,10 @@
 
 **Cause:** Each gateway counts on all slots until its response times include the others' backlog.
 
-**Fix:** Open. Counting on 1/N of the slots gave fewer than 20, but refused a burst at one gateway that fits its deadline
-(`burstThatFitsTheDeadlineIsAdmittedWhole`). It was dropped. Not tried: measuring the rate at which the gateway's queue
-drains.
+**Fix:** The expected wait now follows the rate of results during the backlog, which leaves 33. **Open:** a gateway learns of
+the others' requests only from its first results. Until then a surge at all gateways looks like a burst at one, which fits its
+deadline. Counting on 1/N of the slots gave fewer than 20, but refused that burst (`burstThatFitsTheDeadlineIsAdmittedWhole`).
+Not tried: a notice from the worker for an attempt that it queues behind others.
 
-**Test:** `AdmissionTest.coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.
+**Test:** `AdmissionTest.coldSurgeIsRefusedOnceRequestsWaitAtTheGateways`;
+`coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.

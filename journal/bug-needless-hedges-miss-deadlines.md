@@ -9,6 +9,7 @@ with paused workers was not measured again.
 **Cause:** `ModelContext.getReplyTimeoutNanos` limits a critical model's timeout to a part of its deadline, whatever the
 noise.
 
-**Fix:** Open, and not tried: that limit lets a request on a stopped worker be repeated in time.
+**Fix:** Open. A limit of a third of the deadline instead of an eighth still gave 4,542 hedges, and would leave a request on a
+stopped worker 37 ms less. It was dropped. Until the late message arrives, it cannot be told from a stopped worker.
 
 **Test:** `NoisyNetworkTest.veryNoisyNetworkCausesFewHedges` is expected to fail.

@@ -6,6 +6,7 @@
 
 **Cause:** Until a replica has been late twice, its requests look like long ones.
 
-**Fix:** Open. Nothing was tried beyond slow-replicas.md. Hedging every late request would run every long input twice.
+**Fix:** Open. Crediting a critical attempt with no more CPU time than its peers usually take lost no request. It also hedged
+1,757 long computations in `HedgingTest`, and let an endless or crashing input harm other requests in `PoisonRequestTest`. It was dropped.
 
 **Test:** `SlowReplicaTest.suddenlySlowProcessorsLoseNoRequest` is expected to fail.

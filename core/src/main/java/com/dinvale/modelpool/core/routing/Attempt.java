@@ -37,6 +37,9 @@ final class Attempt<P> {
     private final Target target;
     private final WorkerSession<P> session;
     private final long sentNanos;
+    /** Fixed at the dispatch, so that the attempts of one stall cannot raise the limit for each other. */
+    private final long sampleLimitNanos;
+
     private long id;
     private long expectedStartNanos;
     private long probedNanos;
@@ -68,6 +71,7 @@ final class Attempt<P> {
         unproven = route.replicas.isUnproven(replica);
         session = route.getSession(replica);
         sentNanos = nowNanos;
+        sampleLimitNanos = model.serviceTime.getSampleLimitNanos();
     }
 
     boolean isPending() {
@@ -278,7 +282,7 @@ final class Attempt<P> {
                     serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
             replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
             if (!unproven || route.replicas.isServing(replica)) {
-                model.serviceTime.addSample(serviceNanos);
+                model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(serviceNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
                 model.responseTime.addSample(nowNanos - sentNanos);

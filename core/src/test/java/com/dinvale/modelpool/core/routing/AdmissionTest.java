@@ -435,7 +435,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-refusals-after-stall.md", message = "success during the measurement")
     void stallCausesNoRefusalAfterItHasEnded() {
         assertThat(sendTrafficThroughStall().getSuccessRatio(2, 2.1))
                 .as("success during the measurement")
@@ -443,7 +442,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-bursts-refused-as-overload.md", message = "success of bursts")
     void burstsNearTheCapacityWaitWhileTheirDeadlineHasRoom() {
         pool.addModel("model", Priority.STANDARD, 6000);
         addReplicas(2, 20);
@@ -453,18 +451,24 @@ class AdmissionTest {
         assertThat(traffic.getSuccessRatio(0, 120)).as("success of bursts").isGreaterThan(0.999);
     }
 
-    @Test
-    @ExpectedFailure(journal = "bug-cold-surge-admitted-late.md", message = "fallbacks of the surge")
-    void coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut() {
+    private long countFallbacksOfColdSurge() {
         pool.addModel("model", Priority.BULK, 1500);
         addReplicas(4, 100);
         VirtualTraffic traffic = new VirtualTraffic(pool, "model", 1000, 1, 0, 1, 2, 3);
         pool.clock.advanceBy(4 * SECOND);
+        return traffic.selectRequests(0, 2)
+                .filter(request -> request.getStatus().equals("DEADLINE"))
+                .count();
+    }
 
-        assertThat(traffic.selectRequests(0, 2)
-                        .filter(request -> request.getStatus().equals("DEADLINE"))
-                        .count())
-                .as("fallbacks of the surge")
-                .isLessThan(20);
+    @Test
+    void coldSurgeIsRefusedOnceRequestsWaitAtTheGateways() {
+        assertThat(countFallbacksOfColdSurge()).isLessThan(50);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-cold-surge-admitted-late.md", message = "fallbacks of the surge")
+    void coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut() {
+        assertThat(countFallbacksOfColdSurge()).as("fallbacks of the surge").isLessThan(20);
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A burst may queue for most of its deadline. Once every replica has been backed up for a whole interval, the
  * overload is sustained, and a request is admitted only into a shallow queue, until an interval passes with no refusal.
- * A backlog that is shrinking, or that waits for loads, is not sustained: journal/placement-long-tail.md.
+ * A backlog that is shrinking, that bursts explain, or that waits for loads, is not sustained: journal/placement-long-tail.md.
  */
 public final class CapacityAdmission {
     private final ModelContext model;
@@ -29,11 +29,18 @@ public final class CapacityAdmission {
     private final LoadTracker loads;
     private final Occupancy occupancy;
     private final Refusals refusals;
+    /** Of the requests since every replica became backed up. */
+    private final ArrivalDispersion arrivals = new ArrivalDispersion();
+
     private boolean backedUp;
     private long backedUpSinceNanos;
 
     /** The number of waiting calls at {@link #backedUpSinceNanos}. */
     private int initialWaitingCount;
+
+    private long backlogStartNanos;
+    /** The results since {@link #backlogStartNanos}. */
+    private long completedCount;
 
     private boolean overloaded;
     private long lastRefusalNanos;
@@ -60,6 +67,7 @@ public final class CapacityAdmission {
         measuredNanos = model.gateway.scheduler.getNanos() - THRESHOLDS.recheckNanos();
         claimedNanos = measuredNanos;
         congestedNanos = measuredNanos;
+        lastRefusalNanos = measuredNanos;
     }
 
     /** Returns the refusal of a request, or null to admit it. {@code target} is null if it would have to wait. */
@@ -106,6 +114,7 @@ public final class CapacityAdmission {
     }
 
     public void recordMeasurement(long nowNanos) {
+        completedCount++;
         measuredNanos = nowNanos;
     }
 
@@ -138,11 +147,29 @@ public final class CapacityAdmission {
         long drainNanos = (callCount + Math.max(0, inFlightCount - slotCount)) * model.getExecutionNanos() / slotCount;
         if (!expectsCapacity) {
             // When a surge begins, the response time does not include the queues yet, but the slots set a limit.
-            return Math.max(waitNanos, drainNanos);
+            return Math.max(
+                    correctWaitNanos(waitNanos, drainNanos * gatewayCount, callCount + inFlightCount, nowNanos),
+                    drainNanos);
         }
         // The response time includes the queues of the few ready replicas, which the loaded ones will not have.
         long loadNanos = loads.isLoading() ? loads.estimateRemainingNanos(nowNanos) : 0;
         return Math.min(waitNanos, Math.max(loadNanos, drainNanos * gatewayCount));
+    }
+
+    /**
+     * Replaces {@code waitNanos} with what the rate of results during this backlog implies for {@code callCount} calls. That
+     * rate shows the other gateways' use of the slots, and moves the wait at most as far as {@code fairShareNanos}.
+     */
+    private long correctWaitNanos(long waitNanos, long fairShareNanos, long callCount, long nowNanos) {
+        long elapsedNanos = nowNanos - backlogStartNanos;
+        // Within a short deadline, the rate mostly shows the network's jitter.
+        if (!backedUp || model.isCritical() || model.getPolicy().getDeadlineNanos() < THRESHOLDS.settleNanos()) {
+            return waitNanos;
+        }
+        long observedNanos = elapsedNanos / (completedCount + 1) * callCount;
+        // Until the other gateways' queues have filled too, the rate may be too high.
+        long minNanos = elapsedNanos < THRESHOLDS.settleNanos() ? waitNanos : Math.min(waitNanos, fairShareNanos);
+        return Math.clamp(observedNanos, minNanos, Math.max(waitNanos, fairShareNanos));
     }
 
     /** Whether loads that fit the model's deadline are adding substantially to its replicas, or have just done so. */
@@ -161,6 +188,13 @@ public final class CapacityAdmission {
             overloaded = false;
             backedUp = false;
         }
+        if (backedUp) {
+            arrivals.recordArrival(nowNanos);
+        } else {
+            arrivals.restart(nowNanos);
+            backlogStartNanos = nowNanos;
+            completedCount = 0;
+        }
         if (shallow) {
             backedUp = false;
         } else if (expectsCapacity(nowNanos)) {
@@ -169,7 +203,9 @@ public final class CapacityAdmission {
         } else if (!backedUp) {
             startInterval(nowNanos);
         } else if (!overloaded && nowNanos - backedUpSinceNanos > intervalNanos) {
-            if (waitingCount.getAsInt() < initialWaitingCount) {
+            boolean explainedByBursts = lastRefusalNanos - backedUpSinceNanos < 0
+                    && waitingCount.getAsInt() < arrivals.estimateBurstBacklog();
+            if (waitingCount.getAsInt() < initialWaitingCount || explainedByBursts) {
                 startInterval(nowNanos);
             } else {
                 overloaded = true;

@@ -31,9 +31,14 @@ public final class DurationEstimator {
         excessNanos = nanos - meanNanos > excessNanos && sampleCount > 0
                 ? excessNanos * INCREASE_FACTOR
                 : Math.max(MIN_EXCESS_NANOS, excessNanos * DECREASE_FACTOR);
-        long bounded = sampleCount == 0 ? nanos : Math.min(nanos, 2 * meanNanos + 4 * (long) excessNanos);
+        long bounded = Math.min(nanos, getSampleLimitNanos());
         sampleCount = Math.min(sampleCount + 1, MEAN_WINDOW);
         meanNanos += (bounded - meanNanos) / sampleCount;
+    }
+
+    /** Returns the most that a sample would count as. */
+    public long getSampleLimitNanos() {
+        return sampleCount == 0 ? Long.MAX_VALUE : 2 * meanNanos + 4 * (long) excessNanos;
     }
 
     /** Returns the mean, or 0 if it is unknown. */
