@@ -18,12 +18,12 @@ public final class ProtectedFiles {
 
     /** Restricts the calling thread and what it starts from now on, except within {@code replicaDirectory}. */
     static void denyChanges(Path replicaDirectory) throws IOException {
-        // Programs create files directly in /tmp and /dev/shm, which a protected path below them would prevent.
+        // Programs write new entries of /tmp, /dev/shm and /proc, which a protected path below them would prevent.
         Path temporaryDirectory = new File(System.getProperty("java.io.tmpdir"))
                 .getCanonicalFile()
                 .toPath();
         Landlock.denyChanges(
                 PROPERTY.listCanonicalPaths(),
-                List.of(replicaDirectory.toRealPath(), temporaryDirectory, Path.of("/dev")));
+                List.of(replicaDirectory.toRealPath(), temporaryDirectory, Path.of("/dev"), Path.of("/proc")));
     }
 }

@@ -21,7 +21,9 @@ class ProgramSandboxTest extends ProgramFixture {
                 directory,
                 1,
                 CpuIsolation.Mode.NICE,
-                List.of(ProtectedFiles.formatJavaOption(List.of(directory)), "-Djava.io.tmpdir=" + temporaryDirectory),
+                List.of(
+                        ProtectedFiles.formatJavaOption(List.of(directory, Path.of("/proc/self/environ"))),
+                        "-Djava.io.tmpdir=" + temporaryDirectory),
                 null);
         Files.writeString(directory.resolve("file"), "original");
         loadProgram("");
@@ -84,5 +86,13 @@ class ProgramSandboxTest extends ProgramFixture {
         runInDataDirectory("touch ../created");
 
         assertThat(directory.resolveSibling("created")).exists();
+    }
+
+    @Test
+    void programCanWriteItsOwnFilesInProc() throws IOException {
+        loadRestrictedProgram();
+
+        assertThat(runCommand("printf renamed >/proc/self/comm; cat /proc/$$/comm"))
+                .isEqualTo("renamed\n");
     }
 }
