@@ -12,7 +12,7 @@ A leader gives no gateway a session until its history is verified (`RollbackDete
 - A majority of the gateways, each with its own state, knows nothing newer. Half of them had stored every acknowledged change.
 - Every gateway has answered or was removed by force, so no evidence is left to wait for.
 
-Asking the gateways at every election was rejected: the loss of one of two zones would stop all serving.
+Asking the gateways at every election was rejected: the loss of one of two zones would stop all serving. A first version did just that during an upgrade, as a model-run black-box test found. So following a leader of 0.3.0, which gives leases unchecked, counts as a verification.
 
 **Cost.** If a majority of the controllers restarts while half of the gateways are down, the others serve nothing until those return or are removed by force. The nodes cannot tell that from a rollback. An acknowledgement includes a synced write on the gateways. The restore after a rollback needs `--accept-lost-revocations` if the gateways have restarted.
 
@@ -20,4 +20,4 @@ Asking the gateways at every election was rejected: the loss of one of two zones
 
 **Limit.** The admin API answers from an unverified log, so that an operator can inspect it and remove gateways. It acknowledges no change.
 
-**Tests.** `RollbackTest`, `RollbackDetectorTest`, `PolicyStoreTest`, `GatewayCoordinatorTest`.
+**Tests.** `RollbackTest`, `RollbackDetectorTest`, `RecoveryRuleTest`, `PolicyStoreTest`, `GatewayCoordinatorTest`.

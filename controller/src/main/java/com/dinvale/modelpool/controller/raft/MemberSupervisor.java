@@ -376,7 +376,9 @@ public final class MemberSupervisor implements AutoCloseable {
                         Objects.requireNonNull(statuses.get(identity.getId())).getLeaderId());
             }
             MemberStatus leader = findLeader(origin.getGroup(), statuses);
-            if (leader != null && leader.getTermVerified() && leader.getId().equals(member.getLeaderId())) {
+            if (leader != null
+                    && RecoveryRule.isLeaderVerified(leader)
+                    && leader.getId().equals(member.getLeaderId())) {
                 member.markVerified(leader.getCurrentTerm());
             }
             checkCatchUp(member);
@@ -551,7 +553,7 @@ public final class MemberSupervisor implements AutoCloseable {
                                     Int64Value.parser(),
                                     sendCall(leader.getId(), PeerRequest.Kind.COMMIT_BARRIER, group))
                             .getValue(),
-                    leader.getTermVerified(),
+                    RecoveryRule.isLeaderVerified(leader),
                     () -> true);
         }
     }

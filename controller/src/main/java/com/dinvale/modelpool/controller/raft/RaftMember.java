@@ -292,7 +292,9 @@ public final class RaftMember implements AutoCloseable {
 
     /** Completes if a majority has kept running since its history was verified, so that it cannot have old disks. */
     public CompletableFuture<Void> confirmHistory(long term) {
-        return confirmMajority(term, MemberStatus::getHistoryVerified);
+        return confirmMajority(
+                term,
+                status -> RecoveryRule.isMemberVerified(status, createStatus().build()));
     }
 
     /** Records that the leader of {@code term} has every acknowledged change. */

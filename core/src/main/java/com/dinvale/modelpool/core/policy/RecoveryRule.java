@@ -94,6 +94,20 @@ public final class RecoveryRule {
         return countRunningMembers(group, statuses) >= getMajority(group);
     }
 
+    /** Returns whether a follower of {@code leader} is verified. One of an earlier release gives leases without any check. */
+    public static boolean isLeaderVerified(MemberStatus leader) {
+        return leader.getTermVerified() || isEarlierRelease(leader);
+    }
+
+    /** Returns whether the running {@code member} counts toward a verified majority of {@code leader}. */
+    public static boolean isMemberVerified(MemberStatus member, MemberStatus leader) {
+        return member.getHistoryVerified() || (isEarlierRelease(member) && leader.getHistoryVerified());
+    }
+
+    private static boolean isEarlierRelease(MemberStatus status) {
+        return status.getIncarnation() == 0;
+    }
+
     /** Returns whether a majority of the group runs, and cannot have returned with old disks. */
     public static boolean isMajorityVerified(RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         Map<String, MemberStatus> verified = new HashMap<>(statuses);

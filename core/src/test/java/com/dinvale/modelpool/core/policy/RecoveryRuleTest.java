@@ -201,6 +201,20 @@ class RecoveryRuleTest {
     }
 
     @Test
+    void rollingUpgradeKeepsTheHistoryVerified() {
+        MemberStatus earlier = MemberStatus.newBuilder().setPhase(Phase.RUNNING).build();
+        MemberStatus restarted = earlier.toBuilder().setIncarnation(1).build();
+        MemberStatus joined = restarted.toBuilder()
+                .setHistoryVerified(RecoveryRule.isLeaderVerified(earlier))
+                .build();
+
+        assertThat(RecoveryRule.isMemberVerified(earlier, joined)).isTrue();
+        assertThat(RecoveryRule.isMemberVerified(earlier, restarted)).isFalse();
+        assertThat(RecoveryRule.isMemberVerified(restarted, joined)).isFalse();
+        assertThat(RecoveryRule.isLeaderVerified(restarted)).isFalse();
+    }
+
+    @Test
     void storedGroupNeedsEveryConfiguredPeerUnlessItWasJustCreated() {
         RaftGroupSpec group = createGroup(1);
         Set<String> peerIds = Set.of("c0", "c1", "c2");
