@@ -139,7 +139,11 @@ class GatewayMembershipTest {
         startPool(gatewayCount);
 
         for (GatewayNode replaced : List.copyOf(world.gateways)) {
-            terminateGateways(List.of(replaced));
+            // The second of two waits for the fence that removes the first.
+            boolean awaitsFence = gatewayCount == 2 && !replaced.equals(world.gateways.getFirst());
+            replaced.terminateProcess();
+            world.time.advanceBy(awaitsFence ? 3 * SECOND : 500 * MILLISECOND);
+            assertThat(replaced.isRunning()).isFalse();
             GatewayNode successor = world.addGateway();
             successor.startProcess();
             world.time.advanceBy(2 * SECOND);
@@ -149,6 +153,20 @@ class GatewayMembershipTest {
         // One of two is removed only with its successor's registration, whose fence waits for a lease.
         assertThat(revokeWithin(gatewayCount == 2 ? 3 * SECOND : 100 * MILLISECOND))
                 .isTrue();
+    }
+
+    @Test
+    void soleSurvivorOfGatewaysThatExitTogetherGetsEveryShareAndVote() {
+        startPool(5);
+        world.gateways.subList(1, 5).forEach(GatewayNode::terminateProcess);
+        world.time.advanceBy(500 * MILLISECOND);
+
+        assertThat(world.gateways).filteredOn(Node::isRunning).hasSize(1);
+        assertThat(world.gateways.getFirst().getQuotas().getOwnShare()).isEqualTo(1);
+        // One of the others stays a member for 10 s.
+        assertThat(revokeWithin(5 * SECOND)).isTrue();
+        world.time.advanceBy(10 * SECOND);
+        assertThat(revokeWithin(100 * MILLISECOND)).isTrue();
     }
 
     @Test
