@@ -1,18 +1,15 @@
-# A program could not write to its copy of an archive file
+# A program cannot write to its copy of an archive file
 
 Found by a model-run black-box test: under root that worked in 0.3.0.
 
-**Cause.** `cp` keeps the mode 0500, and programs lost `CAP_DAC_OVERRIDE` in [another fix](bug-sqlite-read-counted-as-change.md).
+**Cause.** `cp` keeps the mode 0500, and programs lack `CAP_DAC_OVERRIDE`.
 
-**Fix.** `ReadOnlyMount` protects the archive in a mount namespace of the program, which then keeps the capability.
+**Open.** A program can `chmod` its copy, as it always had to under other users than root. To give root the capability back, something else must keep [SQLite](bug-sqlite-read-counted-as-change.md) from opening the archive's files for writing.
 
-| Rejected | Why |
+| Option | Outcome |
 |---|---|
-| Denying the writes with Landlock | It would also deny new files in `/tmp` if the pool lies there |
-| Another owner and mode 0755 | `cp -a` keeps the owner, and a lease on another's file needs `CAP_LEASE` |
+| A read-only bind mount in the program's own namespace | Built and undone. It fixed `cp` and `cp -a`, but a model-run black-box test found that `chmod +x` in a start script then fails every load |
+| Denying the writes with Landlock | Not built. It cannot protect a pool in `/tmp`, and denies hard links into `HOME` and files beside the socket |
+| Another owner and mode 0755 | Not built. `cp -a` keeps the owner, so that even `chmod u+w` would no longer help |
 
-**Still open.** Under root without `CAP_SYS_ADMIN`, as in a default container, a program must `chmod` its copy, as it always had to under other users.
-
-**Cost.** Where the machine's mounts are not shared, a file system that is unmounted stays in use until the programs that saw it end. A hard link from the archive into `HOME` fails.
-
-**Test.** `ProgramLifecycleTest.programOfRootCanWriteToItsCopyOfAnArchiveFile`.
+**Test.** `ProgramLifecycleTest.programCanWriteToItsCopyOfAnArchiveFile`, expected to fail.

@@ -6,6 +6,8 @@ Recorded by the project.
 
 **Fix.** The worker tries at its start whether it can. If not, `ReloadableInstance` loads a second process beside the first, gives it the new requests, and stops the first once it has answered its own. The replica stays ready. The second process counts towards `--memory` and `--max-models`, and yields to a replica that the leader assigns. A failed reload is repeated after 30 s.
 
+A model-run black-box test found that the trial at first took a worker which starts with a nice value above 1 for a privileged one.
+
 Rejected: reporting the replica as failed. All workers learn the priority at once, so the model would have no replica for one load time.
 
 **Still open.** A worker without room for the second process keeps the first until it has room. The leader would have to evict another replica for it.

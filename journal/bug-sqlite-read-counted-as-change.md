@@ -4,8 +4,8 @@ Found by a model-run black-box test of models: 10 of 10 requests had no result.
 
 **Cause.** SQLite opens a database for writing if it may. Root may, and `IN_CLOSE_WRITE` counted as a change.
 
-**Fix.** Programs see the archive on a [read-only mount](bug-copied-file-read-only.md), or else lose `CAP_DAC_OVERRIDE`, so SQLite opens the file for reading, and a close is no change.
+**Fix.** Programs lose `CAP_DAC_OVERRIDE`, so SQLite opens the file for reading, and a close is no change.
 
-**Cost.** Without the mount, a program under root cannot write files whose mode forbids it.
+**Cost.** A program under root cannot write files whose mode forbids it.
 
 **Test.** `ArchiveIntegrityTest.programThatTriesToOpenAFileForWritingKeepsServing`.

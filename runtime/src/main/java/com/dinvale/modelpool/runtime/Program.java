@@ -82,7 +82,7 @@ final class Program {
         environment.putAll(manifest.environment());
         environment.put("MODELPOOL_SOCKET", socket.toString());
         environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
-        SecretFiles.denyAccess(ReadOnlyMount.mountTree(homeDirectory.resolveSibling("files")));
+        SecretFiles.denyAccess();
         ProtectedFiles.denyChanges(homeDirectory.resolve(".."));
         // This process must outlive the worker in order to kill the tree.
         Linux.setParentDeathSignal(0);

@@ -27,8 +27,6 @@ public final class SecretFiles {
     private static final int KEPT_CAPABILITIES =
             IntStream.of(0, 2, 3, 5, 6, 7, 10, 14, 23).map(bit -> 1 << bit).sum();
 
-    private static final int DAC_OVERRIDE = 1 << 1;
-
     private SecretFiles() {}
 
     /** Returns the JVM option that tells a model process about {@code files}. */
@@ -36,14 +34,10 @@ public final class SecretFiles {
         return PROPERTY.formatJavaOption(files);
     }
 
-    /**
-     * Restricts the calling thread and what it starts from now on. Throws if a secret is still readable.
-     *
-     * @param archiveMountedReadOnly if false, only their mode protects the archive's files, so root may not override it
-     */
-    static void denyAccess(boolean archiveMountedReadOnly) throws IOException {
+    /** Restricts the calling thread and what it starts from now on. Throws if a secret is still readable. */
+    static void denyAccess() throws IOException {
         List<Path> secrets = PROPERTY.listCanonicalPaths();
-        dropCapabilities(KEPT_CAPABILITIES | (archiveMountedReadOnly ? DAC_OVERRIDE : 0));
+        dropCapabilities();
         // Landlock hides other processes without a rule, and rules in /proc would hide the program's own.
         boolean hasLandlock = Landlock.denyReads(
                 secrets.stream().filter(file -> !file.startsWith("/proc")).toList(),
@@ -68,14 +62,14 @@ public final class SecretFiles {
     }
 
     /** With {@code no_new_privs}, not even root regains them at an {@code exec}. */
-    private static void dropCapabilities(int keptMask) throws IOException {
+    private static void dropCapabilities() throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             long header = arena.allocateFrom(JAVA_INT, CAPABILITY_VERSION, 0).address();
             // The effective, permitted and inheritable sets of capabilities 0 to 31, and then of the others.
             MemorySegment sets = arena.allocate(JAVA_INT, 6);
             Libc.callFunction(Libc.findFunction("capget"), header, sets.address(), 0, 0);
             for (int index = 0; index < 6; index++) {
-                sets.setAtIndex(JAVA_INT, index, index < 3 ? sets.getAtIndex(JAVA_INT, index) & keptMask : 0);
+                sets.setAtIndex(JAVA_INT, index, index < 3 ? sets.getAtIndex(JAVA_INT, index) & KEPT_CAPABILITIES : 0);
             }
             if (Libc.callWithArguments(Libc.findFunction("prctl"), PR_SET_NO_NEW_PRIVS, 1) != 0
                     || Libc.callFunction(Libc.findFunction("capset"), header, sets.address(), 0, 0) != 0) {

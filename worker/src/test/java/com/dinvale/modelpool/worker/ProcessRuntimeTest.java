@@ -266,19 +266,7 @@ class ProcessRuntimeTest extends ProgramFixture {
     void changedFileGivesNoResult(String change) throws IOException {
         loadProgram("");
 
-        Path marker = directory.resolve("marker");
-        CompletableFuture<Reply> pending =
-                sendCommand("touch %1$s; while [ -e %1$s ]; do sleep 0.05; done".formatted(marker));
-        waitUntil("the request to start", () -> Files.exists(marker));
-
-        // A program of root sees the files on a read-only mount, so another process changes them.
-        new ProcessBuilder("sh", "-c", "chmod -R u+w .; " + change)
-                .directory(directory.resolve("run/1/files/top").toFile())
-                .start()
-                .onExit()
-                .join();
-        Files.delete(marker);
-        Reply reply = pending.join();
+        Reply reply = sendCommand("chmod -R u+w .; " + change + "; true").join();
 
         assertThat(reply.message().getCompleted().getStatus()).isEqualTo(Completed.Status.MODEL_FAILED);
         assertThat(worker.waitForFailure().getMessage()).contains("unpacked artifact was changed");

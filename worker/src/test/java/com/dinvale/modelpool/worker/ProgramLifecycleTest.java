@@ -4,14 +4,13 @@ import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.proto.Completed;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.runtime.ModelMain;
 import com.dinvale.modelpool.runtime.ModelProtocol;
-import com.dinvale.modelpool.runtime.ReadOnlyMount;
 import com.dinvale.modelpool.runtime.SecretFiles;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.worker.process.CpuIsolation;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -22,8 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,15 +168,12 @@ class ProgramLifecycleTest extends ProgramFixture {
         assertThat(runCommand("printf started")).isEqualTo("started");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"cp", "cp -a"})
-    void programOfRootCanWriteToItsCopyOfAnArchiveFile(String copyCommand) throws Exception {
-        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-            assumeTrue(thread.submit(() -> ReadOnlyMount.mountTree(directory)).get(), "a mount needs root");
-        }
+    @Test
+    @ExpectedFailure(journal = "bug-copied-file-read-only.md", message = "write to the copy")
+    void programCanWriteToItsCopyOfAnArchiveFile() throws IOException {
         loadProgram("");
 
-        assertThat(runCommand(copyCommand + " data/weights $TMPDIR/copy; echo >>$TMPDIR/copy; printf $?"))
+        assertThat(runCommand("cp data/weights $TMPDIR/copy; echo >>$TMPDIR/copy; printf $?"))
                 .as("exit status of the write to the copy")
                 .isEqualTo("0");
     }

@@ -76,7 +76,7 @@ public final class CpuIsolation {
         // The trial needs a thread of its own, which may keep the low priority.
         promotesThreads = mode == Mode.NONE
                 || CompletableFuture.supplyAsync(
-                                () -> !Linux.setScheduling(0, false, 1, 0) || Linux.setScheduling(0, false, 0, 0),
+                                () -> Linux.setScheduling(0, false, 1, 0) && Linux.setScheduling(0, false, 0, 0),
                                 Thread.ofPlatform()::start)
                         .join();
     }

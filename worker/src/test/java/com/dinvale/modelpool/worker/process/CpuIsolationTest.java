@@ -2,9 +2,11 @@ package com.dinvale.modelpool.worker.process;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.dinvale.modelpool.api.Libc;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.runtime.Linux;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +63,21 @@ class CpuIsolationTest {
                             .get())
                     .as("whether the priority was raised")
                     .isEqualTo(isolation.canPromoteThreads());
+        }
+    }
+
+    @Test
+    void unprivilegedWorkerThatStartsWithALowPriorityCannotPromote() throws Exception {
+        assumeTrue(
+                Files.readString(Path.of("/proc/self/limits")).matches("(?s).*Max nice priority +0 .*"),
+                "RLIMIT_NICE permits it");
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            thread.execute(CpuIsolationTest::dropCapabilities);
+            thread.execute(() -> Linux.setScheduling(0, false, 5, 0));
+
+            assertThat(thread.submit(() -> new CpuIsolation(CpuIsolation.Mode.NICE, 1, 0).canPromoteThreads())
+                            .get())
+                    .isFalse();
         }
     }
 
