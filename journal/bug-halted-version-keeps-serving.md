@@ -6,8 +6,10 @@
 
 **Cause:** `Rollout.recordHalt` kept it among the serving versions, because its replicas held a part of the reserve.
 
-**Fix:** A halt takes the version out of service in every phase.
+**Fix:** A halt takes the version out of service, unless it has given results and has more ready replicas than the proven one. Then it stays only while that holds.
+Taking it out always was tried first. In a model-run black-box test, 25 inputs that every version fails then stopped a critical model for a whole load, and for good
+where the proven version no longer loaded.
 
-**Cost:** The reserve is incomplete for one load of the proven version.
+**Cost:** Up to half of the reserve is missing for one load of the proven version.
 
-**Test:** `RolloutOutcomeTest.versionThatHaltsWhileRollingGetsNoFurtherRequest`.
+**Test:** `RolloutOutcomeTest.versionThatHaltsWhileRollingGetsNoFurtherRequest` and `versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded`.

@@ -14,11 +14,12 @@ With running replicas, only the oldest can count as proven, so an undo to anothe
 
 Tried first: a trial of the active digest beside the earlier one. After a completed rollout, the usual case, a retired digest then answered, and in a full pool for good.
 
-**Cost:** Once, a model without a replica waits for one load for each earlier digest that is still approved, and for the store if no worker has one of them.
+**Cost:** Once, a model without a replica waits for one load for each earlier digest that is still approved.
+One that cannot be fetched is skipped: at once if a worker has the active digest, and otherwise after about 15 s. Waiting for it stopped a model for good in a model-run black-box test.
 A gateway of 0.3.0 ignores the routing, and sends requests to those replicas.
 
 **No fix is possible** where the evidence is gone. If A was revoked, or its rollout has left the history, "A, B halted, C complete" and "A, B complete, C halted"
-have the same data and the same two loadable artifacts. A halt on a part of the requests cannot be told from a completion without serving them, so such a
+have the same data and the same two loadable artifacts. So has a change of signature that 0.3.0 completed on an unloaded model, which now halts. A halt on a part of the requests cannot be told from a completion without serving them, so such a
 digest serves until it halts again.
 
 **Test:** `RolloutRecordTest`: `haltedDigestThatWasSupersededStaysOutWithoutRecords`, `historyWithoutRecordsIsDecidedAgainByLoading`,

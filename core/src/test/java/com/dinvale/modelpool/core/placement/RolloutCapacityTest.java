@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -148,5 +149,19 @@ class RolloutCapacityTest {
         pool.advanceSeconds(40);
 
         assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("complete");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-starved-canary-halts-good-version.md", message = "the phase during the surge")
+    void rolloutCompletesWhileEverySharedSlotIsBusy() {
+        startModel(Priority.BULK);
+        startSurge();
+
+        pool.startRollout("model", "model.1");
+        pool.advanceSeconds(60);
+
+        assertThat(pool.describeModel("model").rollout().phase())
+                .as("the phase during the surge")
+                .isEqualTo("complete");
     }
 }

@@ -329,4 +329,31 @@ class RolloutOutcomeTest {
 
         assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo("complete");
     }
+
+    @Test
+    void versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded() {
+        fixture.startModel(6, 3, 2, 40);
+        fixture.startRollout("b");
+        fixture.waitForPhase("rolling");
+        pool.loadNanos = 5_000_000_000L;
+        pool.advanceSeconds(0.5);
+        pool.workersById.values().stream()
+                .filter(worker -> worker.listReady(MODEL).stream()
+                        .anyMatch(replica -> replica.getDigest().equals(FIRST)))
+                .forEach(SimulatedWorker::kill);
+        pool.advanceSeconds(0.2);
+        DemandReport.Builder report = DemandReport.newBuilder();
+        report.addModelsBuilder()
+                .setModel(MODEL)
+                .addDigestsBuilder()
+                .setDigest("b")
+                .setModelFailureCount(25);
+        pool.planner.onDemandReport("router-0", report.build());
+        fixture.waitForPhase("halted");
+
+        assertThat(fixture.collectReplies(6).stream().map(Reply::status).distinct())
+                .containsOnly("OK");
+        assertThat(fixture.collectReplies(5).stream().map(Reply::digest).distinct())
+                .containsOnly(FIRST);
+    }
 }

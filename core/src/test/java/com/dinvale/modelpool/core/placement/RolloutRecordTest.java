@@ -476,4 +476,19 @@ class RolloutRecordTest {
 
         assertThat(fixture.getPolicy().getActiveDigest()).isEqualTo(FIRST);
     }
+
+    @ParameterizedTest
+    @CsvSource({"true, 10", "false, 60"})
+    void retiredArtifactThatIsLostDoesNotBlockAModelWithoutARecord(boolean activeCached, int seconds) {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts("b");
+        pool.unfetchableDigests.add(FIRST);
+        pool.getCachingWorkers(FIRST).clear();
+        pool.getCachingWorkers("b").removeIf(_ -> !activeCached);
+        dropRecords();
+
+        fixture.restartCluster();
+
+        assertOnlyResultsOf("b", seconds);
+    }
 }

@@ -64,6 +64,7 @@ final class SimulatedPool {
     final Map<String, SimulatedWorker> sessionsById = new LinkedHashMap<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
     final Set<String> unloadableDigests = new HashSet<>();
+    final Set<String> unfetchableDigests = new HashSet<>();
     final Set<String> unfetchingWorkers = new HashSet<>();
     final Set<String> failingDigests = new HashSet<>();
     /** Their models reject every request. */

@@ -206,7 +206,8 @@ final class SimulatedWorker {
         sendTrackerRequest(TrackerRequest.newBuilder()
                 .addFetches(SourceRequest.newBuilder().setDigest(digest)));
         scheduler.schedule(sourceMissing ? FETCH_TIMEOUT_NANOS : nanos, () -> {
-            boolean fetched = !sourceMissing && !pool.unfetchingWorkers.contains(id);
+            boolean fetched =
+                    !sourceMissing && !pool.unfetchableDigests.contains(digest) && !pool.unfetchingWorkers.contains(id);
             if (fetched) {
                 pool.getCachingWorkers(digest).add(id);
             }

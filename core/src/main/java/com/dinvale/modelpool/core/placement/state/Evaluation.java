@@ -129,7 +129,7 @@ final class Evaluation {
             restartVerdict();
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
             // Nor is a lack of slots, unless the version's own blocked attempts may hold them.
-            long failedCount = unansweredCount - (errorCount == 0 && !resultRequired ? starvedCount : 0);
+            long failedCount = errorCount == 0 && !resultRequired ? 0 : unansweredCount;
             return expired && computeErrorEvidence(failedCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(

@@ -207,6 +207,7 @@ public final class Rollout {
             next.clearOutgoing()
                     .addAllOutgoing(record.getOutgoingList().stream()
                             .filter(loaded::contains)
+                            .filter(other -> !other.equals(version) || holdsMostReplicas(replicas))
                             .toList());
         }
         boolean ready = replicas.soakNanos() >= 0;
@@ -223,7 +224,7 @@ public final class Rollout {
             getProgress(next).setIncompatible(failure != null);
         }
         if (failure != null) {
-            return recordHalt(next, failure);
+            return recordHalt(next, replicas, failure);
         }
         if (stage == Stage.UNCHECKED && isSignatureChecked(replicas)) {
             getProgress(next).setStage(Stage.TRIAL);
@@ -256,7 +257,7 @@ public final class Rollout {
                 getProgress().getResultRequired(),
                 nowNanos);
         return switch (verdict.kind()) {
-            case FAILED -> recordHalt(next, verdict.reason());
+            case FAILED -> recordHalt(next, replicas, verdict.reason());
             case PASSED -> {
                 getProgress(next).setStage(Stage.ROLLING);
                 yield isOnTrial() ? next.build() : recordProven(releaseFallback(next.build()), policy, Stage.COMPLETE);
@@ -309,7 +310,16 @@ public final class Rollout {
         return change == null ? null : Evaluation.formatVersion(version) + " would break existing clients: " + change;
     }
 
-    private RolloutRecord recordHalt(RolloutRecord.Builder next, String reason) {
+    private boolean holdsMostReplicas(Observation replicas) {
+        return replicas.readyCounts().getOrDefault(version, 0)
+                > replicas.readyCounts().getOrDefault(history.getRecord().getFallback(), 0);
+    }
+
+    private RolloutRecord recordHalt(RolloutRecord.Builder next, Observation replicas, String reason) {
+        // It has passed its trial with results, and without it the model would be down.
+        if (getProgress().getStage() == Stage.ROLLING && history.hasResult(version) && holdsMostReplicas(replicas)) {
+            next.addOutgoing(version);
+        }
         int[] codePoints = reason.codePoints().limit(MAX_REASON_LENGTH).toArray();
         getProgress(next)
                 .setResultRequired(getProgress().getResultRequired() || evaluation.hasErrors())

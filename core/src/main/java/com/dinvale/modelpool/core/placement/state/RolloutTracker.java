@@ -159,13 +159,24 @@ public final class RolloutTracker {
         PlacementEvent failure = model.findLastFailure();
         return (model.isFailingToLoad(state.getNanos())
                         && failure != null
-                        && !failure.cause().equals(EventLog.formatKeyword(ReplicaFailure.Kind.FETCH_FAILED)))
+                        && (!failure.cause().equals(EventLog.formatKeyword(ReplicaFailure.Kind.FETCH_FAILED))
+                                || isEarlierArtifactLost(model)))
                 || (lacksCapacity(model)
                         && (model.getMemoryBytes() > model.getPolicy().getMemoryBytes()
                                 || !model.getRollout()
                                         .getSafeVersion()
                                         .getRuntime()
                                         .equals(model.getPolicy().getRuntime())));
+    }
+
+    /** The version that served would be on a disk. If no disk has the active one either, the store may only be starting. */
+    private boolean isEarlierArtifactLost(ModelState model) {
+        Rollout rollout = model.getRollout();
+        return rollout.isOnTrial()
+                && (!state.getArtifacts()
+                                .getHolders(rollout.getVersion().getDigest())
+                                .isEmpty()
+                        || model.getBackoffs().hasMaxDelay(rollout.getSafeVersion()));
     }
 
     private static boolean lacksCapacity(ModelState model) {
