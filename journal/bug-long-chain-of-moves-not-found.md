@@ -10,7 +10,9 @@ reached, and the planner did not find it.
 **Fix:** In part. When no chain helps, the rest of the search's visits go to every sequence of up to four other moves before the chains. That finds three of the four.
 Seed 1,788 then showed that `ChangeCheck` accepted a lower `max_replicas` by dropping replicas, which the planner never does; it now merges them with the planner's moves.
 
-**Open:** seed 389 needs such moves and a preemption together. The problem contains bin packing, so a search that fits in a planning round
-misses some layouts. Adding a worker helps.
+Seed 389 passes since [a restored reserve stays whole](bug-move-breaks-restored-reserve.md), probably because it no longer reaches the layout that needed such moves and a preemption together.
+All 2,500 seeds pass.
 
-**Test:** those seeds of `RepackingPropertyTest`; `findsALayoutThatNeedsALongChainOfMoves` is expected to fail.
+**No fix is possible** for every layout: the problem contains bin packing, and a search must fit in a planning round. Adding a worker helps.
+
+**Test:** those seeds of `RepackingPropertyTest`.

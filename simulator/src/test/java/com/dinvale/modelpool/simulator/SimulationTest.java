@@ -54,4 +54,12 @@ class SimulationTest {
 
         assertThat(violation).get().asString().startsWith(promise);
     }
+
+    @Test
+    void moveBreaksNoReserveThatItHasMadeWhole() {
+        assertThat(List.of(2_009_036, 2_039_635, 2_041_726))
+                .allSatisfy(seed -> assertThat(
+                                Simulation.runSeed(seed, PlantedBug.NONE, null).violation())
+                        .isNull());
+    }
 }

@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
@@ -69,7 +70,13 @@ public final class ReserveCheck {
         boolean derived = previous.getMemoryDerived()
                 && model.getMemoryDerived()
                 && previous.getRuntime().equals(model.getRuntime());
+        // Stored data without records does not show whether the previous version is proven.
+        RolloutRecord record = rollouts.findRecord(model.getName());
+        boolean undecided = record == null || record.getUnverifiedCount() > 0;
         boolean takeover = proven
+                || (undecided
+                        && previous.getPreviousVersion()
+                                .equals(RolloutRecords.createVersion(model, model.getActiveDigest())))
                 || (derived
                         && (!ModelSchema.listDigests(model).contains(previous.getActiveDigest())
                                 || model.getActiveDigest().equals(previous.getPreviousDigest())));

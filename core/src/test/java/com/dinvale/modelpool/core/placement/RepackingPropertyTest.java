@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RepackingPropertyTest {
     static LongStream listSeeds() {
         return LongStream.concat(
-                LongStream.of(339, 435, 698, 831, 1193, 1788, 2169, 2236),
+                LongStream.of(339, 389, 435, 698, 831, 997, 1193, 1413, 1788, 2169, 2236),
                 LongStream.range(0, Long.getLong("placement.seeds", 100)));
     }
 
@@ -40,12 +38,6 @@ class RepackingPropertyTest {
             run.applyRandomChange();
             run.checkLayout();
         }
-    }
-
-    @Test
-    @ExpectedFailure(journal = "bug-long-chain-of-moves-not-found.md", message = "reserves that fit")
-    void findsALayoutThatNeedsALongChainOfMoves() {
-        everyReserveThatFitsIsWholeAndCriticalOnesComeFirst(389);
     }
 
     private static final class Run {

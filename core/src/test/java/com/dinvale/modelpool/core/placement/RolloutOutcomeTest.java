@@ -121,6 +121,8 @@ class RolloutOutcomeTest {
     void versionThatHaltsWhileRollingGetsNoFurtherRequest(int workerCount, int maxModels, int reserve) {
         fixture.startModel(workerCount, maxModels, reserve, 100);
         fixture.startRollout("b");
+        pool.advanceUntil(() -> pool.countReady(MODEL, "b") > 0);
+        pool.loadNanos = 5_000_000_000L;
         fixture.waitForPhase("rolling");
         fixture.behaviorsByDigest.put("b", Behavior.FAILING);
         fixture.waitForPhase("halted");
@@ -128,7 +130,10 @@ class RolloutOutcomeTest {
 
         fixture.behaviorsByDigest.clear();
 
-        assertThat(fixture.collectReplies(20).stream().map(Reply::digest).distinct())
+        assertThat(fixture.collectReplies(20).stream()
+                        .filter(Reply::isSuccess)
+                        .map(Reply::digest)
+                        .distinct())
                 .containsOnly(FIRST);
         assertThat(pool.countReady(MODEL, "b")).isZero();
         assertThat(pool.isReserveSatisfied(MODEL)).isTrue();

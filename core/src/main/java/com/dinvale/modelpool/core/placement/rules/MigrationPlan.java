@@ -129,6 +129,15 @@ final class MigrationPlan {
         if (!confirmed.isCovered()) {
             return planned.isCovered() ? Outcome.WAITING : Outcome.OBSOLETE;
         }
+        // A reserve that was incomplete when the move was planned stays whole once it is.
+        if (step.newSlots() == UNPINNED
+                && step.minimum().replicaCount() > 0
+                && state.isReserveSatisfied(replica.getModel(), _ -> true)
+                && !state.isReserveSatisfied(replica.getModel(), other -> other != replica && other.isReady())) {
+            return state.isReserveSatisfied(replica.getModel(), other -> other != replica)
+                    ? Outcome.WAITING
+                    : Outcome.OBSOLETE;
+        }
         if (step.newSlots() != UNPINNED) {
             writer.accept(List.of(new Action.Assign(replica, ReplicaClass.PINNED, step.newSlots())));
         } else if (!replica.isReady() && replica.getSentSlots() == UNPINNED) {
