@@ -99,6 +99,10 @@ class RollbackTest {
             fixture.startNodes(fixture.getIds());
             cluster.getProcesses().startNode("gateway-0", false);
             waitForRefusal(cluster, "gateway-0");
+            assertThat(cluster.getAdminClient()
+                            .sendRequest("DELETE", "/v1/gateways/gateway-0?force", null)
+                            .body())
+                    .contains("was heard");
 
             cluster.runCommand("gateways", "remove", "gateway-1", "gateway-2", "--force")
                     .requireSuccess();

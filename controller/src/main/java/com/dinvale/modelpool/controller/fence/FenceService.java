@@ -41,6 +41,7 @@ public final class FenceService implements LeaderService {
 
     private final LeaderContext context;
     private final Map<String, NodeSession> sessions = new HashMap<>();
+    private final Map<String, Long> deferralNanosById = new HashMap<>();
     private final LeaseAuthority authority;
 
     public FenceService(LeaderContext context) {
@@ -67,6 +68,7 @@ public final class FenceService implements LeaderService {
                 context.getPolicy().getRevision(),
                 context.getFencedRevision(),
                 authority.listGateways().stream()
+                        .map(this::applyDeferral)
                         .map(state -> new GatewayView(
                                 state.member().getId(),
                                 state.member().getLinkAddress(),
@@ -107,6 +109,7 @@ public final class FenceService implements LeaderService {
     private void checkRemovable(String id) {
         LeaseAuthority.GatewayState state = authority
                 .findGateway(id)
+                .map(this::applyDeferral)
                 .orElseThrow(() -> new AdminException(404, "gateway '" + id + "' is not registered"));
         if (!state.isRemovable()) {
             throw new AdminException(
@@ -114,6 +117,21 @@ public final class FenceService implements LeaderService {
                     "gateway '" + id + "' was heard " + state.silenceNanos() / 1_000_000 + " ms ago; stop it, and wait "
                             + LeaseTiming.LEASE_NANOS / 1_000_000 + " ms for its lease to end");
         }
+    }
+
+    private LeaseAuthority.GatewayState applyDeferral(LeaseAuthority.GatewayState state) {
+        Long deferralNanos = deferralNanosById.get(state.member().getId());
+        return deferralNanos == null
+                ? state
+                : new LeaseAuthority.GatewayState(
+                        state.member(),
+                        state.appliedRevision(),
+                        Math.min(state.silenceNanos(), context.getScheduler().getNanos() - deferralNanos));
+    }
+
+    @Override
+    public void onGatewayDeferred(String gatewayId) {
+        deferralNanosById.put(gatewayId, context.getScheduler().getNanos());
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface LeaderService {
     /** A node has been welcomed. An older session with the same node id was closed before this call. */
     default void onSessionOpened(NodeSession session) {}
 
+    /** A running gateway gets no session yet, because the history is not verified. */
+    default void onGatewayDeferred(String gatewayId) {}
+
     /** Receives every message after the hello, heartbeats included. */
     default void onMessage(NodeSession session, NodeMessage message) {}
 
