@@ -8,8 +8,8 @@
 
 **No fix is possible.** Some process holds the other end of that connection. Until it is killed, an execution in which it is killed and one in which it lives are the same to it. The second needs the result, so it cannot have sent a fallback; afterwards it sends nothing. A second process that shared the socket and the keys would be lost with the same machine or link. Only the caller's own process can end every call, which the Java client does; the proxy narrows the fault to the caller's host.
 
-**Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now repeats a request that fits its buffer, and otherwise answers `DEADLINE`. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so a call above 16 KiB still ends as `UNAVAILABLE`. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway.
+**Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now answers `DEADLINE`. `retry-on empty-response` was withdrawn, because an executed request could then get an overload. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so its stream is still reset. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway.
 
-**Cost.** A local connection for each REST request, on port 18000. HAProxy's fallback does not name the model's, and a repeat can get an overload although the dead gateway had started it.
+**Cost.** A local connection for each REST request, on port 18000. HAProxy's fallback does not name the model's.
 
 **Test.** `HaproxyTest`. Both tests of `KilledServerTest` are expected to fail.

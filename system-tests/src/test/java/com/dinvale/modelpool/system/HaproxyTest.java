@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The shipped HAProxy configuration, without TLS and health checks, in front of a socket that stands for a failing gateway. */
 class HaproxyTest {
-    /** Too large for HAProxy to repeat. */
-    private static final int BODY_BYTES = 50_000;
+    /** HAProxy could repeat a request of this size, and must not. */
+    private static final int BODY_BYTES = 100;
 
     @TempDir
     Path directory;
@@ -100,6 +100,7 @@ class HaproxyTest {
         try (Socket connection = gateway.accept()) {
             connection.getInputStream().skipNBytes(BODY_BYTES);
         }
+        gateway.close();
         assertThat(reply.join()).startsWith("HTTP/2 504").contains("modelpool-outcome: fallback", "\"DEADLINE: ");
     }
 

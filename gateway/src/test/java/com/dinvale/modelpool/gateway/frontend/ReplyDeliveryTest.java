@@ -3,6 +3,7 @@ package com.dinvale.modelpool.gateway.frontend;
 import static com.dinvale.modelpool.gateway.frontend.RawGrpcClient.createRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dinvale.modelpool.api.Reason;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -237,6 +238,21 @@ class ReplyDeliveryTest {
             assertThat(client.goAwayReceived).isFalse();
             client.readFrame();
             assertThat(client.goAwayReceived).isTrue();
+        }
+    }
+
+    @Test
+    void clientWithTheSettingsOfTheJdkIsRetiredDespiteOpenStreams() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            client.writeFrame(Http2FrameTypes.SETTINGS, 0, 0, HexFormat.of().parseHex("000100004000" + "000500004000"));
+            client.sendInference(createRequest("hold", new byte[1]));
+            client.callMethod("ModelInfer", createRequest("echo", new byte[1]));
+            retireConnections();
+            assertThatNoException().isThrownBy(() -> {
+                while (!client.goAwayReceived) {
+                    client.readFrame();
+                }
+            });
         }
     }
 

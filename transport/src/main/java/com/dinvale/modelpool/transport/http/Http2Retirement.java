@@ -2,6 +2,7 @@ package com.dinvale.modelpool.transport.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -44,12 +45,12 @@ public final class Http2Retirement extends Http2ConnectionAdapter {
         connection.addListener(this);
     }
 
-    /**
-     * Recognizes Python's h2, the library of httpx, which sends every setting. The official gRPC libraries, curl
-     * and HAProxy omit at least one of these two.
-     */
+    /** Recognizes Python's h2, the library of httpx, which restates the default size of the header table. */
     public void readSettings(Http2Settings settings) {
-        dropsStreams |= settings.headerTableSize() != null && settings.maxFrameSize() != null;
+        Long tableBytes = settings.headerTableSize();
+        dropsStreams |= tableBytes != null
+                && tableBytes == Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE
+                && settings.maxFrameSize() != null;
     }
 
     /** May be repeated. The caller flushes afterwards, and periodically while {@link #isPending}. */
