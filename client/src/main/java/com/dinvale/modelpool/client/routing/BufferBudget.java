@@ -12,12 +12,16 @@ public final class BufferBudget {
     /** Larger bodies use a connection and a share of the budget apart from the others. */
     public static final int MAX_SMALL_BYTES = 64 << 10;
 
+    private static final int MAX_MEDIUM_BYTES = 1 << 20;
+
     /** Approximates the objects of a call. */
     static final int CALL_OVERHEAD_BYTES = 1024;
 
     /** Each use may fill the budget to a number of 32nds, so that it leaves room for the more urgent ones. */
     enum Use {
         LARGE_BODY(24, 30),
+        /** Does not wait behind larger responses, which may belong to a caller that does not read. */
+        MEDIUM_RESPONSE(25, 31),
         /** What a gateway sends of a large response before that has a reservation. */
         FIRST_WINDOW(26, 31),
         SMALL_REQUEST(27, 31),
@@ -117,6 +121,10 @@ public final class BufferBudget {
         /** Reserves what {@code heldBytes} lacks of {@link #getReservationBytes}, or joins the queue. */
         boolean tryGrant(long heldBytes) {
             long missingBytes = Math.max(0, getReservationBytes() - heldBytes);
+            if (bodyBytes <= MAX_MEDIUM_BYTES) {
+                granted = tryReserve(missingBytes, Use.MEDIUM_RESPONSE, critical);
+                return granted;
+            }
             granted = equals(queue.peek())
                     ? tryReserveUpTo(
                             missingBytes,

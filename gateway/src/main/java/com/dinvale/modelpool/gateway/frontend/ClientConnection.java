@@ -157,7 +157,7 @@ final class ClientConnection implements Executor {
     }
 
     void sweep(long nowNanos) {
-        if (state.draining || nowNanos - openedNanos > maxAgeNanos) {
+        if (isRetired() || nowNanos - openedNanos > maxAgeNanos) {
             retire();
         }
         protocol.checkTimeouts(nowNanos);
