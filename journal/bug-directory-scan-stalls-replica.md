@@ -6,6 +6,8 @@ Found by a model-run black-box test: after `du` over 44,000 files, 9 critical re
 
 **Fix.** A thread reads the events as they occur. After `du` or `find` over 49,000 files in 9,800 directories, the next request took 3 to 4 ms, as any other.
 
+A first version reported opens again before it had counted the files, so with over 8,192 directories each overflow caused the next, for good.
+
 **Limit.** inotify does not say who opened a file. A scan that reads the files, or one during a preemption of the replica, still has them verified, and requests wait for what the thread has not done yet.
 
-**Test.** `ArchiveIntegrityTest.scanOfTheDirectoriesCausesNoVerification`.
+**Test.** `ArchiveIntegrityTest.scanOfTheDirectoriesCausesNoVerification` and `verificationAfterAnOverflowEnds`.

@@ -23,8 +23,8 @@ import java.util.zip.CRC32;
 final class ArchiveVerifier implements DirectoryWatch.Listener {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** An unlocked file stays pinned for one to two of these periods after its last use. */
-    private static final int RELEASE_PERIOD_MILLIS = 5000;
+    /** A pin stays active for one to two of these periods after its last use. */
+    private static final int DEACTIVATION_PERIOD_MILLIS = 5000;
 
     private final Path directory;
     private final DirectoryWatch watch;
@@ -38,6 +38,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     private final Set<Object> loadedFileKeys = new HashSet<>();
 
     private volatile long evictionCount;
+    private int fileCount;
     private boolean changed;
 
     /** The pages of files in use are locked up to {@code lockableBytes}. */
@@ -51,6 +52,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     synchronized long addFile(Path file) throws IOException {
         long fingerprint = computeFingerprint(file);
         fingerprints.add(fingerprint);
+        fileCount++;
         return fingerprint >>> Integer.SIZE;
     }
 
@@ -76,7 +78,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
 
     synchronized boolean hasExpectedFileCount() throws IOException {
         try (Stream<Path> files = listFiles()) {
-            return files.count() == fingerprints.size();
+            return files.count() == fileCount;
         }
     }
 
@@ -97,24 +99,24 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
 
     /** Reads events as they occur, because a scan between two requests would overflow their queue. */
     private void monitorFiles() {
-        long releaseNanos = System.nanoTime();
+        long deactivationNanos = System.nanoTime();
         while (runCheck(() -> watch.readEvents(this))) {
-            if (System.nanoTime() - releaseNanos > RELEASE_PERIOD_MILLIS * 1_000_000L) {
-                runCheck(this::releaseUnusedPins);
-                releaseNanos = System.nanoTime();
+            if (System.nanoTime() - deactivationNanos > DEACTIVATION_PERIOD_MILLIS * 1_000_000L) {
+                runCheck(this::deactivateUnusedPins);
+                deactivationNanos = System.nanoTime();
             }
-            watch.waitForEvent(RELEASE_PERIOD_MILLIS);
+            watch.waitForEvent(DEACTIVATION_PERIOD_MILLIS);
         }
     }
 
-    private void releaseUnusedPins() throws IOException {
-        if (pins.hasUnlockedPins()) {
+    private void deactivateUnusedPins() throws IOException {
+        if (pins.hasActivePins()) {
             Set<Object> fileKeys = new HashSet<>(loadedFileKeys);
             for (Path file : ProcessTree.listFilesInUse(
                     ProcessTree.listDescendants(ProcessHandle.current().pid()), directory)) {
                 fileKeys.add(readAttributes(file).fileKey());
             }
-            pins.releaseUnusedPins(fileKeys);
+            pins.deactivateUnusedPins(fileKeys);
         }
     }
 
@@ -158,10 +160,10 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
     @Override
     public void onOpened(Path file) throws IOException {
         BasicFileAttributes attributes = readAttributes(file);
-        FilePins.Pin pin = pins.findPin(attributes);
-        changed |= pin == null
-                ? !fingerprints.contains(computeFingerprint(file, pins.pinFile(file, attributes)))
-                : !pin.recordOpen(attributes);
+        if (!pins.isPinned(attributes)) {
+            changed |= !fingerprints.contains(computeFingerprint(file, pins.pinFile(file, attributes)));
+        }
+        changed |= !pins.recordOpen(attributes);
     }
 
     @Override
@@ -173,7 +175,7 @@ final class ArchiveVerifier implements DirectoryWatch.Listener {
                 onOpened(iterator.next());
             }
         }
-        watch.setReportsOpens(true);
         changed |= !hasExpectedFileCount();
+        watch.setReportsOpens(true);
     }
 }

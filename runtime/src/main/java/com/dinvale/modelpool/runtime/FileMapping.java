@@ -20,11 +20,10 @@ final class FileMapping {
 
     final long byteCount;
     private final long address;
-    private final ByteBuffer[] chunks;
-    private final int[] checksums;
-    private final int[] pageSums;
 
-    @SuppressWarnings("restricted")
+    /** For each chunk, its CRC-32 and then its page sum. The mappings of the largest archive must fit the heap. */
+    private final int[] sums;
+
     FileMapping(int descriptor, long byteCount) throws IOException {
         this.byteCount = byteCount;
         address = Libc.callWithArguments(
@@ -32,15 +31,15 @@ final class FileMapping {
         if (address == -1) {
             throw new IOException("cannot map a file of " + byteCount + " bytes");
         }
-        chunks = new ByteBuffer[(int) Math.ceilDiv(byteCount, CHUNK_BYTES)];
-        checksums = new int[chunks.length];
-        pageSums = new int[chunks.length];
-        for (int index = 0; index < chunks.length; index++) {
-            long offset = (long) index * CHUNK_BYTES;
-            chunks[index] = MemorySegment.ofAddress(address + offset)
-                    .reinterpret(Math.min(CHUNK_BYTES, byteCount - offset))
-                    .asByteBuffer();
-        }
+        sums = new int[2 * (int) Math.ceilDiv(byteCount, CHUNK_BYTES)];
+    }
+
+    @SuppressWarnings("restricted")
+    private ByteBuffer viewChunk(int index) {
+        long offset = (long) index * CHUNK_BYTES;
+        return MemorySegment.ofAddress(address + offset)
+                .reinterpret(Math.min(CHUNK_BYTES, byteCount - offset))
+                .asByteBuffer();
     }
 
     /** Returns false if {@code RLIMIT_MEMLOCK} forbids it. */
@@ -51,10 +50,11 @@ final class FileMapping {
     /** Takes the pages as the verified ones, and returns the CRC-32 of the file, which the caller must check. */
     long recordChecksums() {
         CRC32 checksum = new CRC32();
-        for (int index = 0; index < chunks.length; index++) {
-            checksums[index] = computeChecksum(chunks[index]);
-            pageSums[index] = accessPages(chunks[index]);
-            checksum.update(chunks[index].duplicate());
+        for (int index = 0; index < sums.length / 2; index++) {
+            ByteBuffer chunk = viewChunk(index);
+            sums[2 * index] = computeChecksum(chunk);
+            sums[2 * index + 1] = accessPages(chunk);
+            checksum.update(chunk);
         }
         return checksum.getValue();
     }
@@ -74,21 +74,20 @@ final class FileMapping {
         return sum;
     }
 
-    /**
-     * Verifies each chunk whose access raises the calling thread's {@code faultCount}, and returns the new count. Throws
-     * if one differs.
-     */
-    long verifyEvictedPages(long faultCount) throws IOException {
-        for (int index = 0; index < chunks.length; index++) {
-            int pageSum = accessPages(chunks[index]);
-            long previousCount = faultCount;
-            faultCount = PageFaults.countForCurrentThread();
-            if (pageSum != pageSums[index]
-                    || (faultCount != previousCount && computeChecksum(chunks[index]) != checksums[index])) {
+    /** Verifies each chunk whose access causes a page fault, and returns whether there is one. Throws if it differs. */
+    boolean verifyEvictedPages() throws IOException {
+        boolean evicted = false;
+        for (int index = 0; index < sums.length / 2; index++) {
+            ByteBuffer chunk = viewChunk(index);
+            long faultCount = PageFaults.countForCurrentThread();
+            int pageSum = accessPages(chunk);
+            boolean faulted = PageFaults.countForCurrentThread() != faultCount;
+            if (pageSum != sums[2 * index + 1] || (faulted && computeChecksum(chunk) != sums[2 * index])) {
                 throw new IOException("the disk has returned other bytes for an evicted page");
             }
+            evicted |= faulted;
         }
-        return faultCount;
+        return evicted;
     }
 
     void unmapFile() {

@@ -7,10 +7,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Keeps the files in use as they are. A read lease makes a writer wait, under any name and before it can map the file,
@@ -22,29 +25,29 @@ final class FilePins {
     private static final int F_RDLCK = 0;
 
     /** One pinned file. */
-    static final class Pin {
+    private static final class Pin {
         final FileMapping mapping;
-        private final long modifiedNanos;
-        private final boolean locked;
-        private boolean recentlyOpened = true;
+        final Object fileKey;
+        final long modifiedNanos;
+        final boolean locked;
+        boolean recentlyOpened;
 
-        private Pin(FileMapping mapping, BasicFileAttributes attributes, boolean locked) {
+        Pin(FileMapping mapping, BasicFileAttributes attributes, boolean locked) {
             this.mapping = mapping;
             this.locked = locked;
+            fileKey = attributes.fileKey();
             modifiedNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
         }
-
-        /** Returns false if the file has been modified since it was pinned. */
-        boolean recordOpen(BasicFileAttributes attributes) {
-            recentlyOpened = true;
-            return modifiedNanos == attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-        }
     }
+
+    /** The unlocked pins that a running request may depend on. Each costs time for every result. */
+    private final Set<Pin> activePins = new LinkedHashSet<>();
 
     private final Map<Object, Pin> pinsByFileKey = new HashMap<>();
     private final boolean supportsLeases;
     private long lockableBytes;
     private long evictionCount;
+    private List<String> reclaimCounters = List.of();
 
     /** Creates {@code probeFile}, to learn whether its file system has leases. Locks at most {@code lockableBytes}. */
     FilePins(Path probeFile, long lockableBytes) throws IOException {
@@ -59,13 +62,22 @@ final class FilePins {
         return Libc.callFunction(Libc.findFunction("fcntl"), descriptor, F_SETLEASE, F_RDLCK, 0) == 0;
     }
 
-    @Nullable
-    Pin findPin(BasicFileAttributes attributes) {
-        return pinsByFileKey.get(attributes.fileKey());
+    boolean isPinned(BasicFileAttributes attributes) {
+        return pinsByFileKey.containsKey(attributes.fileKey());
     }
 
-    boolean hasUnlockedPins() {
-        return pinsByFileKey.values().stream().anyMatch(pin -> !pin.locked);
+    /** Activates the pin of a file. Returns false if the file has been modified since it was pinned. */
+    boolean recordOpen(BasicFileAttributes attributes) {
+        Pin pin = Objects.requireNonNull(pinsByFileKey.get(attributes.fileKey()));
+        if (!pin.locked) {
+            pin.recentlyOpened = true;
+            activePins.add(pin);
+        }
+        return pin.modifiedNanos == attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+    }
+
+    boolean hasActivePins() {
+        return !activePins.isEmpty();
     }
 
     /** Returns the CRC-32 of the pinned pages. Throws if {@code file} is open or mapped for writing. */
@@ -76,10 +88,14 @@ final class FilePins {
                 throw new IOException(file + " is open for writing");
             }
             FileMapping mapping = new FileMapping(descriptor, attributes.size());
+            long majorFaultCount = PageFaults.countMajorForCurrentThread();
             boolean locked = mapping.byteCount <= lockableBytes && mapping.lockPages();
             lockableBytes -= locked ? mapping.byteCount : 0;
             pinsByFileKey.put(attributes.fileKey(), new Pin(mapping, attributes, locked));
-            return mapping.recordChecksums();
+            long checksum = mapping.recordChecksums();
+            // The request that has opened the file may have read a page that was evicted since.
+            evictionCount += PageFaults.countMajorForCurrentThread() == majorFaultCount ? 0 : 1;
+            return checksum;
         } finally {
             // The mapping keeps the file open, and with it the lease.
             Linux.closeDescriptor(descriptor);
@@ -88,32 +104,38 @@ final class FilePins {
 
     /** Verifies the pages that were evicted, and returns how often that has happened so far. Throws if one differs. */
     long verifyEvictedPages() throws IOException {
-        long faultCount = PageFaults.countForCurrentThread();
-        for (Pin pin : pinsByFileKey.values()) {
-            if (!pin.locked) {
-                faultCount = verifyPin(pin, faultCount);
-            }
+        for (Pin pin : activePins) {
+            verifyPin(pin);
         }
         return evictionCount;
     }
 
-    /** Takes and returns the calling thread's count of page faults. */
-    private long verifyPin(Pin pin, long previousFaultCount) throws IOException {
-        long faultCount = pin.mapping.verifyEvictedPages(previousFaultCount);
-        evictionCount += faultCount == previousFaultCount ? 0 : 1;
-        return faultCount;
+    private void verifyPin(Pin pin) throws IOException {
+        evictionCount += pin.mapping.verifyEvictedPages() && hasReclaimedPages() ? 1 : 0;
     }
 
-    /** Unlocked pins cost time for each result. Releases those of the files that were not opened since the previous call, except {@code fileKeysInUse}. */
-    void releaseUnusedPins(Set<Object> fileKeysInUse) throws IOException {
-        for (Iterator<Map.Entry<Object, Pin>> entries = pinsByFileKey.entrySet().iterator(); entries.hasNext(); ) {
-            Map.Entry<Object, Pin> entry = entries.next();
-            Pin pin = entry.getValue();
-            if (!pin.locked && !pin.recentlyOpened && !fileKeysInUse.contains(entry.getKey())) {
+    /** Returns whether the kernel may have evicted any page since the previous call. Compaction unmaps pages too. */
+    private boolean hasReclaimedPages() {
+        List<String> previousCounters = reclaimCounters;
+        try (Stream<String> lines = Files.lines(Path.of("/proc/vmstat"))) {
+            reclaimCounters = lines.filter(line -> line.startsWith("pgsteal")
+                            || line.startsWith("workingset_refault")
+                            || line.startsWith("drop_pagecache"))
+                    .toList();
+        } catch (IOException e) {
+            return true;
+        }
+        return reclaimCounters.isEmpty() || !reclaimCounters.equals(previousCounters);
+    }
+
+    /** Deactivates the pins of the files that were not opened since the previous call, except {@code fileKeysInUse}. */
+    void deactivateUnusedPins(Set<Object> fileKeysInUse) throws IOException {
+        for (Iterator<Pin> iterator = activePins.iterator(); iterator.hasNext(); ) {
+            Pin pin = iterator.next();
+            if (!pin.recentlyOpened && !fileKeysInUse.contains(pin.fileKey)) {
                 // A request that is still running may have read the file.
-                long _ = verifyPin(pin, PageFaults.countForCurrentThread());
-                pin.mapping.unmapFile();
-                entries.remove();
+                verifyPin(pin);
+                iterator.remove();
             }
             pin.recentlyOpened = false;
         }

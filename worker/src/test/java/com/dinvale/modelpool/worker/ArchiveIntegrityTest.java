@@ -20,6 +20,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -213,15 +215,37 @@ class ArchiveIntegrityTest extends ProgramFixture {
     }
 
     @Test
-    void fileThatIsNoLongerInUseIsUnpinnedUntilItsNextOpen() throws IOException {
+    @EnabledIf("canMountImages")
+    void fileStaysPinnedAndCheckedAfterAPause() throws IOException, InterruptedException {
+        mountImage();
         worker.loadModel(createModelWithTable("true"));
-        runCommand("head -c 1 table; (sleep 1000 <data/weights >/dev/null &); cat data/weights");
-        assertThat(readMappings()).contains("files/table");
-
-        waitUntil("the release of the pin", () -> !readMappings().contains("files/table"));
-
         runCommand("head -c 1 table");
-        assertThat(readMappings()).contains("files/table", "files/data/weights");
+
+        // Two periods deactivate the pin.
+        Thread.sleep(11_000);
+
+        assertThat(readMappings()).contains("files/table");
+        replaceDiskBytes("approved", "modified");
+        assertThat(listTexts(sendCommand("head -c 8 table"))).isEmpty();
+    }
+
+    private void loadProgramWithEmptyFiles(Stream<String> names) throws IOException {
+        Stream<Object> program = Stream.of(
+                "modelpool.json",
+                "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
+                "program.py",
+                Path.of("src/test/python/program.py"));
+        worker.loadModel(createModel(Stream.concat(program, names.flatMap(name -> Stream.of(name, "")))
+                .toArray()));
+    }
+
+    /** A listing of this many directories overflows the queue by itself. */
+    @Test
+    void verificationAfterAnOverflowEnds() throws IOException {
+        loadProgramWithEmptyFiles(IntStream.range(0, 9000).mapToObj(index -> "lib/" + index + "/file"));
+
+        assertThat(runCommand("for i in 1 2 3 4; do grep -r text lib & done; wait; printf served"))
+                .isEqualTo("served");
     }
 
     @Test
