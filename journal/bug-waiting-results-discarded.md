@@ -6,7 +6,7 @@
 
 **Cause.** A worker sends a result unasked. A gateway holds 96 MiB per connection and model, and must drop what exceeds that.
 
-**Fix.** The call keeps its inputs, waits until the result would fit, and is executed again as a duplicate (`DiscardedResult`). Results that waited on their workers would need a new link protocol, and a slow client would fill the workers' memory. Reserving the buffer during the second execution would displace first results, and so cause ever more repeats.
+**Fix.** The call keeps its inputs, waits until the result would fit, and is executed again as a duplicate (`DiscardedResult`). It also waits for a spare token, since many repeats can start at once. Results that waited on their workers would need a new link protocol, and a slow client would fill the workers' memory. Reserving the buffer during the second execution would displace first results, and so cause ever more repeats.
 
 **Cost.** Such a request is computed up to four times. A slow reader is cut off only after half of a waiting call's deadline. The inputs that may wait are limited to 15 MiB per model.
 

@@ -15,6 +15,10 @@ final class DiscardedResult {
     static final class Totals {
         private final AtomicLong inputBytes = new AtomicLong();
         private final AtomicLong repeatingBytes = new AtomicLong();
+
+        long getInputBytes() {
+            return inputBytes.get();
+        }
     }
 
     private final Totals totals;

@@ -39,6 +39,7 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontendCall.class);
     private static final int MAX_MESSAGE_LENGTH = 1024;
     private static final int MAX_REPEATS = 3;
+    private static final long MAX_TOKEN_POLL_NANOS = MILLISECONDS.toNanos(250);
     private static final long BUFFER_POLL_NANOS = MILLISECONDS.toNanos(10);
     /** A client's timer starts earlier than the gateway's, so a cancellation this close to the deadline is a missed one. */
     private static final long MAX_TIMER_SKEW_NANOS = MILLISECONDS.toNanos(10);
@@ -370,6 +371,12 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
         }
     }
 
+    private void retryAdmission() {
+        if (phase == Phase.PROCESSING) {
+            startBackendCall(false);
+        }
+    }
+
     private boolean isPossiblyExecuted() {
         return phase == Phase.PROCESSING || phase == Phase.AWAITING_BUFFER;
     }
@@ -552,6 +559,14 @@ abstract class FrontendCall implements UnaryOperator<ByteBuf> {
     final void onFailure(BackendCall source, Failure failure, CallTrace backendTrace) {
         if (source.equals(backendCall)) {
             backendCall = null;
+            long pushbackNanos = Math.clamp(
+                    MILLISECONDS.toNanos(failure.retryAfterMillis()), BUFFER_POLL_NANOS, MAX_TOKEN_POLL_NANOS);
+            if (repeatCount > 0
+                    && failure.reason() == Reason.QUOTA_EXCEEDED
+                    && connection.getNanos() - arrivalNanos + 2 * pushbackNanos < getTimeoutNanos()) {
+                scheduleStepTimer(pushbackNanos, this::retryAdmission);
+                return;
+            }
             if (repeatCount > 0 && failure.reason().getOutcome() == Outcome.OVERLOAD) {
                 // An overload promises that the request was never executed.
                 refuse(state.createFailure(

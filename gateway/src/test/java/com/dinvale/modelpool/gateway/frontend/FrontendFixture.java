@@ -57,6 +57,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     final IoLoops ioLoops = IoLoops.startLoops(loop, 1, 2);
     final AtomicInteger cancelCount = new AtomicInteger();
     final AtomicInteger admissionCount = new AtomicInteger();
+    final AtomicInteger duplicateCount = new AtomicInteger();
     final Queue<Runnable> heldReplies = new ConcurrentLinkedQueue<>();
     final FrontendState state;
     final Frontend frontend;
@@ -65,6 +66,7 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
     volatile boolean leaseValid = true;
     volatile boolean ready = true;
     volatile boolean overQuota;
+    volatile boolean overQuotaForDuplicates;
     volatile boolean failingAttempts;
     /** If set, what threads other than the routing loop read, as just before that loop applies a newer policy. */
     volatile PolicySnapshot policyOnIoThreads;
@@ -203,8 +205,10 @@ final class FrontendFixture implements InferenceBackend, AutoCloseable {
                 ended = true;
             }
         };
-        if (!leaseValid || overQuota) {
-            Reason reason = overQuota ? Reason.QUOTA_EXCEEDED : Reason.POLICY_STALE;
+        duplicateCount.addAndGet(call.isDuplicate() ? 1 : 0);
+        boolean lacksToken = overQuota || (overQuotaForDuplicates && call.isDuplicate());
+        if (!leaseValid || lacksToken) {
+            Reason reason = lacksToken ? Reason.QUOTA_EXCEEDED : Reason.POLICY_STALE;
             handle.rejectInputs(new Failure(reason, reason.name(), "", 3_600_000));
         } else if (policy.findModel(call.getModelName()) != null) {
             admissionCount.incrementAndGet();

@@ -179,6 +179,26 @@ class ReplyDeliveryTest {
     }
 
     @Test
+    void repeatWaitsForASpareToken() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            for (int count = 0; count < 23; count++) {
+                client.readData(client.sendInference(createRequest("expand", new byte[1])), 1);
+            }
+            fixture.overQuotaForDuplicates = true;
+            int streamId = client.sendInference(createRequest("expand", new byte[1]));
+            var discarded = fixture.state.getAccount(fixture.getPolicy().findModel("expand")).discardedResults;
+            fixture.waitUntil("the discarded result", () -> discarded.getInputBytes() > 0);
+            client.incrementWindow(1, 1 << 30);
+            client.incrementWindow(streamId, 1 << 30);
+            client.readResponse(1);
+            fixture.waitUntil("the refused repeat", () -> fixture.duplicateCount.get() > 0);
+            fixture.overQuotaForDuplicates = false;
+            assertThat(client.readResponse(streamId).trailers()).containsEntry("grpc-status", "0");
+        }
+        fixture.waitUntilIdle();
+    }
+
+    @Test
     void timeThatAProxyHasSpentCountsAgainstTheTimeout() {
         fixture.send(fixture.createRequest("/v2/models/echo/infer")
                 .header("modelpool-elapsed", "1S")
