@@ -8,11 +8,12 @@ changes ([leader failover](leader-failover.md)). While under 85% of the workers 
 **Cause:** The leader cannot tell a dead worker from a late one. Handshakes are limited to 256 at a time, and a worker whose
 handshakes fail waits up to 4 s, longer than the 3.5 s that the planner assumes.
 
-**Fix:** In part: a change of the pool that is less than 14 s old when the term begins ends the wait, as one within the term
-does. The replacement of a lost replica still waits, and late workers still cause needless loads. A shorter backoff was not
-tried: the long one is what lets 4,000 workers connect at all.
+**Fix:** The gateways can tell. Each lists the workers to which it has a link, with their serving replicas, for a new leader. `LateWorkers` counts these toward
+reserves and demand until the worker reports, that gateway loses the link, or no late worker has joined for 5 s. So planning begins after 3.5 s, and loads only
+what is missing. Without such a list, as from a gateway of 0.3.0, the leader waits as before. A [stall of the handshakes](bug-handshakes-stall-new-leader.md)
+of over 5 s still causes needless loads.
 
-**Cost:** After such a change, more needless loads are ordered.
+**Cost:** The replicas of a worker that reaches only the gateways are replaced after 5 s or more, not 3.5 s. They serve meanwhile.
 
-**Test:** `MissingReportsTest.recentChangeOfThePreviousLeaderDoesNotWaitForJoiningWorkers`; expected to fail:
-`lostReplicaIsReplacedWhileWorkersAreJoining` and `lateWorkersCauseNoLoad`.
+**Test:** `MissingReportsTest`: `lostReplicaIsReplacedWhileWorkersAreJoining`, `lateWorkersCauseNoLoad`, `changeWhileWorkersAreJoiningLoadsOnlyWhatItAdds`
+and `replicaOfALateWorkerIsReplacedOnceItCannotCount`, with 200 workers in virtual time. With 4,000 synthetic workers, that stall hid any gain.

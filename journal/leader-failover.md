@@ -46,7 +46,6 @@ planning had 121; the tracker had 94. Nothing was changed.
 ## Next
 
 - Accept off the leader's loop, but drain the kernel's queue and close the excess at once; or back off after a timeout on an established connection.
-- While known workers are still joining, plan only the models whose policy has changed. That would replace the share.
 - Bound the time of a whole round; today only its searches are bounded.
 - Confirm with real workers.
 

@@ -8,12 +8,15 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Welcome;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +94,37 @@ class LeaderLinkTest implements LeaderLink.Listener {
         dials.acquire();
         assertThat(dials.tryAcquire(13, 6, TimeUnit.SECONDS)).isFalse();
         dials.acquire();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-handshakes-stall-new-leader.md", message = "the term of the slow controller")
+    void connectsToAControllerWhoseHandshakesTakeLongerThanTheWelcomeTimeout(@TempDir Path directory)
+            throws InterruptedException {
+        welcomingIndexes.take();
+        listeners.forEach(Transport.Listener::close);
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("ca"));
+        for (NodeRole role : List.of(NodeRole.WORKER, NodeRole.CONTROLLER)) {
+            authority.issueCertificate(role, List.of("localhost"), Duration.ofDays(1), directory.resolve(role.name()));
+        }
+        Transport.Listener controller = LinkProtocol.createControl()
+                .listen(
+                        new Transport(loop, new Security(directory.resolve("CONTROLLER"), false)),
+                        new Address("127.0.0.1", 0),
+                        () -> new WelcomingController(7));
+        controller.channel().pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+                loop.schedule(1_600_000_000, () -> context.fireChannelRead(accepted));
+            }
+        });
+
+        Transport transport = new Transport(loop, new Security(directory.resolve("WORKER"), false));
+        loop.callAndWait(
+                () -> new LeaderLink(transport, List.of(new Address("127.0.0.1", controller.getPort())), this));
+
+        assertThat(welcomingIndexes.poll(8, TimeUnit.SECONDS))
+                .as("the term of the slow controller")
+                .isEqualTo(7);
     }
 
     @Override
