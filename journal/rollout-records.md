@@ -40,5 +40,5 @@ so [the earlier versions are verified](bug-upgrade-revives-halted-digest.md), an
 `RolloutPropertyTest` mixes eight kinds of digest with commands, lost workers, restarts and changes of leader, through production routers, and checks every reply.
 One of 1,000 seeds found that a held canary whose blocked requests kept their slots never halted, because later attempts expired without running. Twenty attempts without a result halt it too.
 
-On real processes (a critical `process` model, 180 ms, 100 requests/s, one run of 1,500 requests each), rollouts to a slow, blocking, crashing, failing, rejecting, incompatible and unloadable digest
-all halted. Every request got a result; the worst p99 was 24 ms and the slowest request took 101 ms.
+On real processes (a critical `process` model, 180 ms, 20 ms of service, 50 requests/s, one run of 430 to 500 requests each), rollouts to a slow, blocking, crashing, failing, rejecting, incompatible and unloadable digest
+all halted. Every request got a result; the worst p99 was 40 ms and the slowest request took 113 ms.
