@@ -8,6 +8,6 @@ Found by a model-run black-box test: after `du` over 44,000 files, 9 critical re
 
 A first version reported opens again before it had counted the files, so with over 8,192 directories each overflow caused the next, for good.
 
-**Limit.** inotify does not say who opened a file. A scan that reads the files, or one during a preemption of the replica, still has them verified, and requests wait for what the thread has not done yet.
+**Still open.** inotify does not say who opened a file. A scan that reads the files, or one during a preemption of the replica, still has them verified, and requests wait for what the thread has not done yet.
 
-**Test.** `ArchiveIntegrityTest.scanOfTheDirectoriesCausesNoVerification` and `verificationAfterAnOverflowEnds`.
+**Test.** `ArchiveIntegrityTest.scanOfTheDirectoriesCausesNoVerification` and `verificationAfterAnOverflowEnds`; `readByAnUnrelatedProcessCausesNoVerification` is expected to fail.

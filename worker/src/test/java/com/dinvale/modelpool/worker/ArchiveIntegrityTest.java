@@ -249,6 +249,19 @@ class ArchiveIntegrityTest extends ProgramFixture {
     }
 
     @Test
+    @ExpectedFailure(journal = "bug-directory-scan-stalls-replica.md", message = "whether the file was verified")
+    void readByAnUnrelatedProcessCausesNoVerification() throws IOException {
+        worker.loadModel(createModelWithTable("true"));
+
+        assertThat(directory.resolve("run/1/files/data/weights")).hasContent("approved");
+        runCommand("true");
+
+        assertThat(readMappings().contains("files/data/weights"))
+                .as("whether the file was verified")
+                .isFalse();
+    }
+
+    @Test
     void fullDiskDoesNotBlameTheArchive(@TempDir Path disk) throws IOException, InterruptedException {
         assumeTrue(
                 new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk.toString())
