@@ -6,7 +6,7 @@
 
 **Cause.** The ports opened before the warm-up, so the first requests loaded the classes of the request path.
 
-**Fix.** They open after the warm-up's first 50 batches. The addresses are checked first, so that a gateway whose port is taken does not register. With TLS and another seed, 0 of 13,649 overloads took over 160 ms.
+**Fix.** They open after the warm-up's first 50 batches. The addresses are checked first, so that a gateway whose port is taken does not register. With TLS and another seed, 0 of 13,649 overloads took over 160 ms. On CPUs shared with builds, five `POLICY_STALE` replies among 22,926 overloads did.
 
 **Cost.** Until then, connections are refused. Readiness is not delayed.
 

@@ -2,12 +2,14 @@ package com.dinvale.modelpool.system;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.dinvale.modelpool.api.Address;
 import com.dinvale.modelpool.api.NodeRole;
 import com.dinvale.modelpool.api.TrustedAuthorities;
 import com.dinvale.modelpool.proxy.ProxyNode;
 import com.dinvale.modelpool.proxy.ProxySettings;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.Security;
 import io.netty.buffer.ByteBuf;
@@ -249,6 +251,21 @@ class ConnectionEdgesTest {
         stopped.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
         sendHttp1(formatRequest("echo", ""));
         assertThat(readReply()).contains("connection: close");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-unrequested-reply.md", message = "the reply to a request that crosses the close")
+    void requestThatCrossesTheCloseOfAnIdleConnectionHasAReply() throws IOException {
+        sendHttp1(formatRequest("echo", ""));
+        readReply();
+        startDrain();
+        stopped.join();
+        assertThatCode(() -> {
+                    sendHttp1(formatRequest("echo", ""));
+                    readReply();
+                })
+                .as("the reply to a request that crosses the close")
+                .doesNotThrowAnyException();
     }
 
     @Test
