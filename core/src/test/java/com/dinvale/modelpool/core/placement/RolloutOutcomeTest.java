@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,10 +131,11 @@ class RolloutOutcomeTest {
 
         fixture.behaviorsByDigest.clear();
 
-        assertThat(fixture.collectReplies(20).stream()
-                        .filter(Reply::isSuccess)
-                        .map(Reply::digest)
-                        .distinct())
+        List<Reply> replies = fixture.collectReplies(20);
+        // Without a reserve, the model lacks the halted replica's slots for one load.
+        assertThat(replies.stream().filter(reply -> !reply.isSuccess()).count())
+                .isLessThanOrEqualTo(reserve > 0 ? 0 : replies.size() / 20);
+        assertThat(replies.stream().filter(Reply::isSuccess).map(Reply::digest).distinct())
                 .containsOnly(FIRST);
         assertThat(pool.countReady(MODEL, "b")).isZero();
         assertThat(pool.isReserveSatisfied(MODEL)).isTrue();
