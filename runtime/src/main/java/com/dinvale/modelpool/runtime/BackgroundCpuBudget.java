@@ -10,6 +10,9 @@ final class BackgroundCpuBudget {
     /** The budget grows by this part of one CPU. */
     private static final int RATE_DIVISOR = 10;
 
+    /** Bounds a stop to about 1 s, so that the heartbeats between a server's processes do not time out. */
+    private static final long MAX_DEFICIT_NANOS = 1_000_000_000 / RATE_DIVISOR;
+
     private static final long CLOCK_TICK_NANOS = 10_000_000;
 
     /** Among the fields of {@code /proc/PID/stat} that follow the name: utime, stime, cutime and cstime. */
@@ -49,7 +52,7 @@ final class BackgroundCpuBudget {
     /** Charges the growth of {@link #readCpuNanos}, and returns whether the budget is exhausted. */
     boolean chargeCpuTime(long nextCpuNanos) {
         setHeldSlotCount(heldSlotCount);
-        balanceNanos = Math.clamp(balanceNanos - Math.max(0, nextCpuNanos - cpuNanos), -BURST_NANOS, BURST_NANOS);
+        balanceNanos = Math.clamp(balanceNanos - Math.max(0, nextCpuNanos - cpuNanos), -MAX_DEFICIT_NANOS, BURST_NANOS);
         cpuNanos = nextCpuNanos;
         return balanceNanos < 0;
     }
