@@ -8,7 +8,7 @@
 It also expected waits of several seconds whenever the gateway happened to have few attempts in flight.
 
 **Fix:** A backlog within two standard deviations of what the arrivals' bursts explain is not sustained
-(`ArrivalDispersion`), and the expected wait follows the rate of results during the backlog. Each alone left 1.3 and 1.5% refused.
+(`ArrivalDispersion`), and the expected wait is lowered by the rate of results during the backlog. Each alone left 1.3 and 1.5% refused.
 With a deadline of 100 ms that rate refused more, so it is used only from 500 ms on, and not for critical models. Requiring an
 expected wait of half the deadline left a standing queue in a real overload, and was dropped.
 

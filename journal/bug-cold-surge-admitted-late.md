@@ -7,10 +7,10 @@
 
 **Cause:** Each gateway counts on all slots until its response times include the others' backlog.
 
-**Fix:** The expected wait now follows the rate of results during the backlog, which leaves 33. **Open:** a gateway learns of
+**Fix:** Open. Raising the expected wait by the observed rate of results left 33, but refused over a third of a burst at one
+gateway that fitted its deadline, and was withdrawn. A gateway learns of
 the others' requests only from its first results. Until then a surge at all gateways looks like a burst at one, which fits its
 deadline. Counting on 1/N of the slots gave fewer than 20, but refused that burst (`burstThatFitsTheDeadlineIsAdmittedWhole`).
 Not tried: a notice from the worker for an attempt that it queues behind others.
 
-**Test:** `AdmissionTest.coldSurgeIsRefusedOnceRequestsWaitAtTheGateways`;
-`coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.
+**Test:** `AdmissionTest.coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut` is expected to fail.

@@ -462,8 +462,17 @@ class AdmissionTest {
     }
 
     @Test
-    void coldSurgeIsRefusedOnceRequestsWaitAtTheGateways() {
-        assertThat(countFallbacksOfColdSurge()).isLessThan(50);
+    void burstThatPrecedesItsFirstResultIsAdmittedWhole() {
+        pool.addModel("model", Priority.STANDARD, 10_000);
+        addReplicas(4, 500);
+        List<Request> burst = new ArrayList<>();
+        while (burst.size() < 80) {
+            burst.add(pool.sendRequest(0, "model"));
+            pool.clock.advanceBy(5 * MILLISECOND);
+        }
+        pool.clock.advanceBy(10 * SECOND);
+
+        assertThat(burst).allMatch(Request::hasResult);
     }
 
     @Test

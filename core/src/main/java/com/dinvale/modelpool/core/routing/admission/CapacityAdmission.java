@@ -156,10 +156,7 @@ public final class CapacityAdmission {
         return Math.min(waitNanos, Math.max(loadNanos, drainNanos * gatewayCount));
     }
 
-    /**
-     * Replaces {@code waitNanos} with what the rate of results during this backlog implies for {@code callCount} calls. That
-     * rate shows the other gateways' use of the slots, and moves the wait at most as far as {@code fairShareNanos}.
-     */
+    /** Lowers {@code waitNanos} to what the rate of results in this backlog implies, but not below {@code fairShareNanos}. */
     private long correctWaitNanos(long waitNanos, long fairShareNanos, long callCount, long nowNanos) {
         long elapsedNanos = nowNanos - backlogStartNanos;
         // Within a short deadline, the rate mostly shows the network's jitter.
@@ -169,7 +166,7 @@ public final class CapacityAdmission {
         long observedNanos = elapsedNanos / (completedCount + 1) * callCount;
         // Until the other gateways' queues have filled too, the rate may be too high.
         long minNanos = elapsedNanos < THRESHOLDS.settleNanos() ? waitNanos : Math.min(waitNanos, fairShareNanos);
-        return Math.clamp(observedNanos, minNanos, Math.max(waitNanos, fairShareNanos));
+        return Math.clamp(observedNanos, minNanos, waitNanos);
     }
 
     /** Whether loads that fit the model's deadline are adding substantially to its replicas, or have just done so. */
