@@ -6,7 +6,7 @@ The simulator models Raft, and each process test scripts one fault. Neither saw 
 
 ## Design
 
-`ControllerRandomFaultsTest` runs one to five controllers, three gateways and a worker. Each cycle has, in random order, a lagging minority, a restarted one, a paused leader, a power failure, a change of members and a forced epoch. Minorities return with old or empty disks. It has no network partitions; `AdminLinearizabilityTest` has those.
+`ControllerRandomFaultsTest` runs one to five controllers, three gateways and a worker. Each cycle has, in random order, a lagging minority, a restarted one, a paused leader, a power failure, a change of members and a forced epoch. Minorities return with old or empty disks. A long run adds partitions, unusable disks, a restored copy beside the cluster, and interrupted restores.
 
 `RegisterHistory` assumes one revision per value, which gateways, tokens and epochs break, and it is quadratic. The clients here increment a counter with `If-Match` instead. A lost write then shows as a lower read, or as a second acknowledgement of one value, at the moment it happens. Every 200 increments revoke a digest.
 
@@ -30,13 +30,15 @@ I had assumed that random saved disks would reach the last fault. They rarely do
 |---|---|---|---|
 | e2179a2 | 2 | 61 minutes, 40 cycles | No violation: 35,482 acknowledged writes, 110,505 reads, 177 revoked digests, 632 revoked tokens, 197,921 results, 146 saved and 38 empty disks, 40 forced epochs |
 | 9f6b1db | 3 | 14 minutes, stopped to free the machine | No violation: 5,385 acknowledged writes in 6 cycles |
+| 1688250 | 4 | 63 minutes, 14 cycles of all ten faults, on 4 shared cores | No violation: 23,928 acknowledged writes, 70,067 reads, 119 revoked digests, 617 revoked tokens, 174,251 results |
 
-The hour predates `RollbackDetector`, the crashes during recovery and the disks from the previous epoch; only the shorter run and the single cycle in CI cover those. Another run ended after 8 minutes through the harness, which copied a data directory that did not exist yet.
+The last hour predates `StopReports`. Another run ended after 8 minutes through the harness, which copied a data directory that did not exist yet.
 
-At a load average of 120, one forced restore was refused although all three members ran, and succeeded when repeated. A status poll that exceeded its 1 s would explain it; I did not confirm that.
+At a load average of 120, one forced restore was refused although all three members ran, and succeeded when repeated. A status poll that exceeded its 1 s would explain it; I did not confirm that. Polls are now repeated (`bug-failed-restore-effects.md`), and none of the 14 forced epochs at 1688250 was refused.
 
 To repeat the hour:
 
 ```sh
-mvn -pl system-tests -am test -Dtest=ControllerRandomFaultsTest -Dmodelpool.faultSeconds=3600 -Dmodelpool.faultSeed=2
+mvn -pl system-tests -am test '-Dtest=ControllerRandomFaultsTest#*SecondCluster' -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dmodelpool.faultSeconds=3600 -Dmodelpool.faultSeed=4
 ```

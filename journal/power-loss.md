@@ -14,5 +14,8 @@ started again 3 s later, with no operator action.
 None of 1,851 acknowledged changes was lost; twice the change in flight had been committed too. All 44 acknowledged artifacts
 passed `artifacts verify`. The log was compacted several times on the way, since a snapshot is taken every 256 entries.
 
+At ae75896, three controllers ran on loop-mounted ext4 file systems, which were shut down together without a flush of the journal.
+Seven such losses, three of them with full disks, lost no acknowledged change. The store and the gateways were not part of that run.
+
 Not done: a control run with `fsync` removed, which would show that this set-up detects its absence; and torn blocks, which
 these disks do not produce. The driver was a throwaway script.
