@@ -8,6 +8,8 @@
 
 **Fix.** After SIGTERM a controller reports a fingerprint of its log, term and vote to just enough running members for a majority (`StopReports`). They confirm it to the first process that calls under its id, and no process can start without calling one of them. With that proof, the restart equals a pause. It starts only if no other member has polled it for 3 s, since that one may be starting on the assumption that it waits.
 
+**Limit.** If a witness goes down after the report, the controller waits as after a crash.
+
 **Cost.** A stop takes up to 1 s longer while a member does not answer.
 
 **No fix is possible** without such a report. Take A, B and C, with C cut off for a while. In one execution, A dies and B crashes and restarts. In the other, A and B acknowledge a change, A is cut off, and B restarts with its earlier disk. B and C see the same in both, and starting would lose that change, with only one old disk. The gateways cannot decide it either: a change of members is acknowledged without them, and the new group could reach them later. If all restart, an absent entry of `--peers` may likewise be a member of such a group. Five controllers tolerate the first case, and `snapshot restore --force` ends both.

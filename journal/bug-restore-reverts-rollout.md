@@ -6,8 +6,8 @@
 
 **Cause.** The backup's rollout record was advanced to the gateways' policy as if that change had just been made.
 
-**Fix.** Unless a running majority vouches for the state, the restore keeps only the records that had completed at the version that is still active, and halts if no revision has followed. A first version kept every halt, which revived one after a successful second attempt. The leader derives the others from the replicas.
+**Fix.** Unless a running majority vouches for the state, the restore keeps only the records that had completed at the version that is still active, and halts if no revision has followed. A first version kept every halt, which revived one after a successful second attempt. A second dropped it, so that a bad version completed without any request. It now becomes a trial that needs a result. The leader derives the others from the replicas.
 
-**Cost.** A version whose halt is dropped gets another canary phase.
+**Cost.** During that trial the earlier version serves again, even if the second attempt had completed.
 
-**Tests.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltIsDroppedIfALaterRevisionMayHaveRepeatedTheRollout`.
+**Tests.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout`.

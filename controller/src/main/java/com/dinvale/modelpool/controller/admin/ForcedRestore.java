@@ -10,6 +10,7 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.BackupMerge;
@@ -99,11 +100,18 @@ record ForcedRestore(
         boolean unchanged = stored.policy().getRevision() == recovered.policy().getRevision();
         for (ModelPolicy model : recovered.policy().getPolicy().getModelsList()) {
             RolloutRecord record = stored.rollouts().findRecord(model.getName());
-            if (record != null
-                    && RolloutRecords.matchesPolicy(record, model)
-                    && (record.getActive().getStage() == Stage.COMPLETE
-                            || (unchanged && record.getActive().getStage() == Stage.HALTED))) {
+            if (record == null || !RolloutRecords.matchesPolicy(record, model)) {
+                continue;
+            }
+            Stage stage = record.getActive().getStage();
+            if (stage == Stage.COMPLETE || (stage == Stage.HALTED && unchanged)) {
                 next.addRollouts(record);
+            } else if (stage == Stage.HALTED) {
+                next.addRollouts(record.toBuilder()
+                        .setActive(VersionProgress.newBuilder()
+                                .setVersion(record.getActive().getVersion())
+                                .setStage(Stage.UNCHECKED)
+                                .setResultRequired(true)));
             }
         }
         return ReplicatedState.parseState(next.build());

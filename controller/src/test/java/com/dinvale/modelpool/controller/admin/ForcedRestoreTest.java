@@ -191,7 +191,7 @@ class ForcedRestoreTest {
     }
 
     @Test
-    void haltIsDroppedIfALaterRevisionMayHaveRepeatedTheRollout() {
+    void haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout() {
         ReplicatedState halted = recordRollout(VersionProgress.Stage.HALTED);
         ReplicatedState repeated = approveOnly(newest, "revoked-after");
 
@@ -199,7 +199,11 @@ class ForcedRestoreTest {
                 .selectState(null, false)
                 .state();
 
-        assertThat(restored.message().getRolloutsList()).isEmpty();
+        assertThat(restored.message().getRolloutsList())
+                .singleElement()
+                .extracting(RolloutRecord::getActive)
+                .returns(VersionProgress.Stage.UNCHECKED, VersionProgress::getStage)
+                .returns(true, VersionProgress::getResultRequired);
     }
 
     private ReplicatedState recordRollout(VersionProgress.Stage stage) {
