@@ -8,6 +8,6 @@
 
 **Fix.** Unless a running majority vouches for the state, the restore keeps only the records that had completed at the version that is still active, and halts if no revision has followed. A first version kept every halt, which revived one after a successful second attempt. A second dropped it, so that a bad version completed without any request. It now becomes a trial that needs a result. The leader derives the others from the replicas.
 
-**Cost.** During that trial the earlier version serves again, even if the second attempt had completed.
+**Still open.** During that trial the earlier version serves again, even if the second attempt had completed (`secondAttemptThatCompletedAfterTheBackupStaysInService`, expected to fail). The leader would have to judge the record by the running replicas; that was not built.
 
 **Tests.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout`.

@@ -22,6 +22,8 @@ import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,6 +206,22 @@ class ForcedRestoreTest {
                 .extracting(RolloutRecord::getActive)
                 .returns(VersionProgress.Stage.UNCHECKED, VersionProgress::getStage)
                 .returns(true, VersionProgress::getResultRequired);
+    }
+
+    @Test
+    @ExpectedFailure(
+            journal = "bug-restore-reverts-rollout.md",
+            message = "trial of a version whose second attempt has completed")
+    void secondAttemptThatCompletedAfterTheBackupStaysInService() {
+        ReplicatedState halted = recordRollout(VersionProgress.Stage.HALTED);
+        ReplicatedState restored = new ForcedRestore(
+                        halted, pollGateway(approveOnly(newest, "revoked-after")), true, false, false)
+                .selectState(null, false)
+                .state();
+
+        assertThat(restored.message().getRolloutsList())
+                .as("trial of a version whose second attempt has completed")
+                .noneMatch(RolloutRecords::isOnTrial);
     }
 
     private ReplicatedState recordRollout(VersionProgress.Stage stage) {
