@@ -49,6 +49,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConnectionEdgesTest {
     private static final String BODY = "{\"parameters\":{\"binary_data_output\":true},\"inputs\":[]}";
 
+    /** Read before the tests, because loading {@link TestCluster} may run a build that outlasts a socket's timeout. */
+    private static final Duration DRAIN_TIMEOUT = TestCluster.TIMEOUT;
+
     private final boolean proxied;
     private final boolean tls;
     private InProcessGateway gateway;
@@ -93,7 +96,7 @@ class ConnectionEdgesTest {
                     false,
                     1,
                     256 << 20,
-                    TestCluster.TIMEOUT,
+                    DRAIN_TIMEOUT,
                     Duration.ZERO));
         }
     }
@@ -114,7 +117,7 @@ class ConnectionEdgesTest {
                 proxied
                         ? proxy::drainAndStop
                         : () -> {
-                            gateway.frontend.drain(TestCluster.TIMEOUT, () -> {});
+                            gateway.frontend.drain(DRAIN_TIMEOUT, () -> {});
                             gateway.frontend.close();
                         },
                 Thread::startVirtualThread);
