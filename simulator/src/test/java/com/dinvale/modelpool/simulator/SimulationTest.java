@@ -2,6 +2,7 @@ package com.dinvale.modelpool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -61,5 +62,12 @@ class SimulationTest {
                 .allSatisfy(seed -> assertThat(
                                 Simulation.runSeed(seed, PlantedBug.NONE, null).violation())
                         .isNull());
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-move-unpins-after-worker-restart.md", message = "is unpinned without a replacement")
+    void restartOfAWorkerUnpinsNoReplicaOnAnother() {
+        assertThat(Simulation.runSeed(3_010_674, PlantedBug.NONE, null).violation())
+                .isNull();
     }
 }
