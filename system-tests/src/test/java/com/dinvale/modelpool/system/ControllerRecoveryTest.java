@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** P4: an acknowledged change survives crashes, pauses, and old, empty or damaged disks, without an operator. */
 class ControllerRecoveryTest {
@@ -198,11 +199,18 @@ class ControllerRecoveryTest {
             fixture.cluster.restartNode(id, false);
             assertThatIOException().isThrownBy(() -> Files.write(small.resolve("filler"), new byte[16 << 20]));
             // More than the preallocated rest of the open segment.
-            fixture.cluster.applyPool("models: "
+            String pool = "models: "
                     + IntStream.range(0, 5000)
                             .mapToObj(index -> "{name: m" + index
                                     + ", approved_digests: [], quota: {rate: 0}, fallback: " + "x".repeat(250) + "}")
-                            .toList());
+                            .toList();
+            // This member stops while it forwards the call, and must still pass on the leader's reply.
+            fixture.getClient(id)
+                    .sendRequest(
+                            "PUT",
+                            "/v1/pool?prune",
+                            YAMLMapper.shared().readTree(pool).toString())
+                    .requireSuccess();
             fixture.waitForCause(id, "cannot write the Raft log");
             writeNextValue();
 

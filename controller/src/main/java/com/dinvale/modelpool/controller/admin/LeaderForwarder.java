@@ -76,7 +76,7 @@ public final class LeaderForwarder {
                                 .setBody(call.toByteString()),
                         ADMIN.forwardTimeout())
                 .thenApply(body -> Futures.parseBody(ForwardedReply.parser(), body));
-        for (int pollCount = 0; !reply.isDone(); pollCount = getLeaderId().equals(leaderId) ? 0 : pollCount + 1) {
+        for (int pollCount = 0; !reply.isDone(); pollCount = isLeading(leaderId) ? 0 : pollCount + 1) {
             if (pollCount > ADMIN.pollsAfterLeaderChange()) {
                 throw new OperationFailedException(leaderId + " lost its leadership without answering");
             }
@@ -85,6 +85,13 @@ public final class LeaderForwarder {
                     .join();
         }
         return Futures.awaitResult(reply);
+    }
+
+    /** A failure of this controller's own disk stops its member, which says nothing about the leader. */
+    private boolean isLeading(String leaderId) {
+        RaftMember member = supervisor.findMember();
+        boolean stopped = member == null || !member.getFailure().isEmpty();
+        return leaderId.equals(stopped ? supervisor.getPolledLeaderId() : getLeaderId());
     }
 
     private String getLeaderId() {

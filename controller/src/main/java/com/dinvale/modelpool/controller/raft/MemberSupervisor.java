@@ -182,6 +182,11 @@ public final class MemberSupervisor implements AutoCloseable {
                 : "catching up with " + running.getLeaderId();
     }
 
+    /** Returns the member that led at the last poll, or an empty string. This controller's member need not run. */
+    public String getPolledLeaderId() {
+        return polledLeaderId;
+    }
+
     /** Returns the link address of the leader; empty if it is unknown or this controller. */
     public String getLeaderLinkAddress() {
         RaftMember running = member;
@@ -363,7 +368,11 @@ public final class MemberSupervisor implements AutoCloseable {
         Map<String, MemberStatus> statuses = pollStatuses();
         epochStarting &= statuses.values().stream()
                 .noneMatch(status -> RecoveryRule.holdsGroup(status, getStoredGroup()) && status.getLastTerm() > 0);
-        if (!storage.reportFailure().isEmpty()) {
+        boolean storageFailed = !storage.reportFailure().isEmpty();
+        if (storageFailed || member != null) {
+            recordPolledLeader(findLeader(getStoredGroup(), statuses));
+        }
+        if (storageFailed) {
             return;
         }
         GroupOrigin origin = selectOrigin(statuses);
@@ -405,10 +414,14 @@ public final class MemberSupervisor implements AutoCloseable {
         unreachedCause = "";
     }
 
+    private void recordPolledLeader(@Nullable MemberStatus leader) {
+        polledLeaderId = leader == null ? "" : leader.getId();
+    }
+
     private void applyRecoveryRule(GroupOrigin origin, Map<String, MemberStatus> statuses, long pollNanos)
             throws IOException {
         MemberStatus leader = findLeader(origin.getGroup(), statuses);
-        polledLeaderId = leader == null ? "" : leader.getId();
+        recordPolledLeader(leader);
         RecoveryRule.Decision decision =
                 RecoveryRule.decideStart(identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
         setWaitCause(decision.cause());

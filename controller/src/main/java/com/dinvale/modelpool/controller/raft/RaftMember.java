@@ -208,7 +208,7 @@ public final class RaftMember implements AutoCloseable {
     }
 
     /** Returns why the server must be restarted; empty if it works. */
-    String getFailure() {
+    public String getFailure() {
         Throwable cause = stateMachine.findLogFailure();
         if (cause != null) {
             return "cannot write the Raft log: " + cause;
