@@ -11,3 +11,6 @@
 **Still open.** During that trial the earlier version serves again, even if the second attempt had completed (`secondAttemptThatCompletedAfterTheBackupStaysInService`, expected to fail). The leader would have to judge the record by the running replicas; that was not built.
 
 **Tests.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout`.
+
+**In a full pool.** A model-run black-box test showed that the new trial then has no room. The completed version was unloaded, the rollout stayed `blocked`, and the
+retired digest answered 10 of 10 requests, in two runs. The expected-to-fail test does not cover this form.
