@@ -13,3 +13,6 @@
 **Cost.** An exit takes 1.5 s longer while idle connections are open.
 
 **Test.** `ConnectionEdgesTest.idleConnectionIsClosedWithoutAnUnrequestedReply`; `requestThatCrossesTheCloseOfAnIdleConnectionHasAReply` is expected to fail.
+
+**Unexplained.** At e36e6f6, beside a build, 32 clients opened a connection for each request during nine drains. One of 28,006 connections was closed without a
+response. It may have been in the accept queue when the listener closed; that was not examined.
