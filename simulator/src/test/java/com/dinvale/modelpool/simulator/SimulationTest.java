@@ -2,7 +2,6 @@ package com.dinvale.modelpool.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.*;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +64,6 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-move-unpins-after-worker-restart.md", message = "is unpinned without a replacement")
     void restartOfAWorkerUnpinsNoReplicaOnAnother() {
         assertThat(Simulation.runSeed(3_010_674, PlantedBug.NONE, null).violation())
                 .isNull();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Carries out the steps of a {@link LayoutSearch}. Steps on one worker keep their order, and a release waits until the
@@ -132,11 +133,8 @@ final class MigrationPlan {
         // A reserve that was incomplete when the move was planned stays whole once it is.
         if (step.newSlots() == UNPINNED
                 && step.minimum().replicaCount() > 0
-                && state.isReserveSatisfied(replica.getModel(), _ -> true)
-                && !state.isReserveSatisfied(replica.getModel(), other -> other != replica && other.isReady())) {
-            return state.isReserveSatisfied(replica.getModel(), other -> other != replica)
-                    ? Outcome.WAITING
-                    : Outcome.OBSOLETE;
+                && breaksReserve(replica, Replica::isReady)) {
+            return breaksReserve(replica, _ -> true) ? Outcome.OBSOLETE : Outcome.WAITING;
         }
         if (step.newSlots() != UNPINNED) {
             writer.accept(List.of(new Action.Assign(replica, ReplicaClass.PINNED, step.newSlots())));
@@ -147,6 +145,16 @@ final class MigrationPlan {
             writer.accept(List.of(new Action.Unpin(replica, step.preempts())));
         }
         return Outcome.APPLIED;
+    }
+
+    /** Returns whether the reserve, or only its replica count, is whole, but not with the other replicas that pass {@code filter}. */
+    private boolean breaksReserve(Replica released, Predicate<Replica> filter) {
+        ModelState model = released.getModel();
+        List<Replica> pinned = state.selectReplicas(model, other -> other.isPinned() && other.isInService());
+        Shortfall before = Shortfall.computeForReserve(model, pinned);
+        pinned.removeIf(other -> other == released || !filter.test(other));
+        Shortfall after = Shortfall.computeForReserve(model, pinned);
+        return before.isCovered() ? !after.isCovered() : before.replicaCount() <= 0 && after.replicaCount() > 0;
     }
 
     private Outcome loadReplica(Step step, ModelState model, Consumer<List<Action>> writer) {
