@@ -81,6 +81,43 @@ class StoppedClockTest {
         assertThat(countResults(200)).isEqualTo(200);
     }
 
+    private void changeBlocks(Node node, List<? extends Node> others, int change) {
+        for (Node other : others) {
+            world.network.changeBlock(node, other, change);
+            world.network.changeBlock(other, node, change);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workerProcessThatIsFirstMetAfterThePauseServesOnlyAfterARenewal(boolean renewed) {
+        changeBlocks(gateway, world.workers, 1);
+        world.workers.forEach(Node::killProcess);
+        world.workers.forEach(Node::startProcess);
+        world.time.advanceBy(20 * SECOND);
+        if (renewed) {
+            world.controllers.forEach(Node::killProcess);
+        } else {
+            stopRenewals();
+        }
+        stopClocks(List.of(gateway), 10 * SECOND);
+        changeBlocks(gateway, world.workers, -1);
+        world.time.advanceBy(SECOND);
+
+        assertThat(countResults(100)).isEqualTo(renewed ? 100 : 0);
+    }
+
+    @Test
+    void earlierStopOfTheClocksOfTheWorkersDoesNotHideThePause() {
+        stopClocks(world.workers, 10 * SECOND);
+        world.time.advanceBy(20 * SECOND);
+        assertThat(countResults(50)).isEqualTo(50);
+        stopRenewals();
+        stopClocks(List.of(gateway), 10 * SECOND);
+
+        assertThat(countResults(100)).isZero();
+    }
+
     @Test
     void gatewayServesAgainAfterOneRenewal() {
         world.controllers.forEach(Node::killProcess);

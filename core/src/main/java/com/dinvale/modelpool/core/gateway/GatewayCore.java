@@ -11,6 +11,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.lease.GatewayCoordinator;
 import com.dinvale.modelpool.core.lease.StoredPolicy;
 import com.dinvale.modelpool.core.quota.TokenCallback;
@@ -19,7 +20,6 @@ import com.dinvale.modelpool.core.routing.Router;
 import com.dinvale.modelpool.core.routing.RouterHost;
 import com.dinvale.modelpool.core.routing.RoutingOptions;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -168,8 +168,8 @@ public final class GatewayCore<P> {
         }
 
         @Override
-        public LongConsumer createClockListener(String workerId, long startNanos) {
-            return coordinator.createClockListener(workerId, startNanos);
+        public WorkerClockListener createClockListener(String workerId, long startNanos, Runnable onRoutable) {
+            return coordinator.createClockListener(workerId, startNanos, onRoutable);
         }
 
         @Override

@@ -68,10 +68,7 @@ final class ApprovalLease {
         if (!registered) {
             return State.UNREGISTERED;
         }
-        long expiryNanos = getExpiryNanos();
-        return (nowNanos < expiryNanos && expiryNanos - LeaseTiming.LEASE_NANOS > endedNanos)
-                ? State.HELD
-                : State.EXPIRED;
+        return (nowNanos < getExpiryNanos() && getStartNanos() > endedNanos) ? State.HELD : State.EXPIRED;
     }
 
     /** Discards the renewals that were requested until {@code nowNanos}. The only voter renews its lease at once. */
@@ -87,6 +84,11 @@ final class ApprovalLease {
 
     boolean isValid(long nowNanos) {
         return getState(nowNanos) == State.HELD;
+    }
+
+    /** Returns the time at which the latest renewal was requested. */
+    long getStartNanos() {
+        return getExpiryNanos() - LeaseTiming.LEASE_NANOS;
     }
 
     long getExpiryNanos() {

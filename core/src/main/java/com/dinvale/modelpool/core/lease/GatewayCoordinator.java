@@ -13,6 +13,7 @@ import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.quota.QuotaManager;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ public final class GatewayCoordinator {
     private final ApprovalLease lease;
     private final QuotaManager quotas;
     private final WorkerAddressBook workers = new WorkerAddressBook();
-    private final Map<String, WorkerClock> workerClocks = new HashMap<>();
+    private final WorkerClocks workerClocks;
     private final Scheduler.Timer ticker;
 
     private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
@@ -109,6 +109,7 @@ public final class GatewayCoordinator {
 
         policy = new GatewayPolicy(stored, host, () -> reportToLeader(false));
         lease = new ApprovalLease(self, peers);
+        workerClocks = new WorkerClocks(lease, clock, this::requestRenewal);
         quotas = new QuotaManager(id, clock, lease::getExpiryNanos, this::sendQuotaEntries);
         ticker = clock.scheduleRepeating(THRESHOLDS.heartbeatNanos(), this::onTick);
     }
@@ -137,14 +138,17 @@ public final class GatewayCoordinator {
         return lease.isValid(nowNanos) && quotas.hasStarted(nowNanos);
     }
 
-    /** Returns the receiver of the worker's clock in each message of one link. {@code startNanos} is from its replica table. */
-    public LongConsumer createClockListener(String workerId, long startNanos) {
-        WorkerClock workerClock = workerClocks.compute(
-                workerId,
-                (_, known) -> (known != null && startNanos != 0 && known.processStartNanos == startNanos)
-                        ? known
-                        : new WorkerClock(startNanos));
-        return workerNanos -> workerClock.checkLease(lease, workerNanos, clock.getNanos());
+    /**
+     * Returns the receiver of the worker's clock in each message of one link. {@code startNanos} is from its replica table.
+     * {@code onRoutable} runs once that clock can check the lease: at once for a known process, else after the next renewal.
+     */
+    public WorkerClockListener createClockListener(String workerId, long startNanos, Runnable onRoutable) {
+        return workerClocks.createListener(workerId, startNanos, onRoutable);
+    }
+
+    private void requestRenewal() {
+        lease.renewByMajority(clock.getNanos());
+        reportToLeader(true);
     }
 
     /** Whether this process knows every fenced revision that it, or an earlier one with its id, has helped to fence. */
@@ -274,6 +278,7 @@ public final class GatewayCoordinator {
         if (reply.hasGrant() && reply.getGrant().getIncarnation() == incarnation) {
             lease.onGrant(reply.getGrant());
             silences.onGrant(reply.getGrant());
+            workerClocks.releasePendingLinks();
         }
         if (reply.hasProbe()) {
             lastProbe = reply.getProbe();
@@ -339,6 +344,7 @@ public final class GatewayCoordinator {
         }
         lease.onPeerMessage(peer, nowNanos);
         quotas.onPeerMessage(peer.id, message.getClockNanos(), echoNanos, message.getQuota());
+        workerClocks.releasePendingLinks();
         if (newIncarnation || message.getRequestsPolicy() || message.getRequestsDirectory()) {
             answerPeer(peer, message);
         }
@@ -379,6 +385,7 @@ public final class GatewayCoordinator {
         quotas.onPolicy(next, lease.isConfirmedByLeader());
         lease.onPolicy(next.getPolicy(), clock.getNanos());
         host.onPolicy(next);
+        workerClocks.releasePendingLinks();
         if (!lease.isValid(clock.getNanos())) {
             reportToLeader(true);
         }
@@ -388,7 +395,7 @@ public final class GatewayCoordinator {
     private void applyDirectory(WorkerDirectory changes) {
         if (changes.getAddedCount() + changes.getRemovedWorkerIdsCount() > 0) {
             workers.applyChanges(changes);
-            changes.getRemovedWorkerIdsList().forEach(workerClocks::remove);
+            changes.getRemovedWorkerIdsList().forEach(workerClocks::removeWorker);
             host.onWorkerDirectory(changes);
         }
     }
@@ -407,6 +414,7 @@ public final class GatewayCoordinator {
             lease.tryResume();
         }
         lease.renewByMajority(nowNanos);
+        workerClocks.releasePendingLinks();
         if (lease.isCaughtUp()) {
             policy.markResumable();
         }

@@ -2,8 +2,8 @@ package com.dinvale.modelpool.core.routing;
 
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.quota.TokenCallback;
-import java.util.function.LongConsumer;
 
 /** What a {@link Router} needs from the gateway around it. */
 public interface RouterHost<P> extends PayloadHost<P> {
@@ -27,9 +27,13 @@ public interface RouterHost<P> extends PayloadHost<P> {
 
     default void onWorkerMessage() {}
 
-    /** Returns the receiver of the worker's clock in each message of a new link. It may end the lease. */
-    default LongConsumer createClockListener(String workerId, long startNanos) {
-        return _ -> {};
+    /**
+     * Returns the receiver of the worker's clock in each message of a new link. {@code onRoutable} runs, now or later, once
+     * that clock can show that the lease has ended.
+     */
+    default WorkerClockListener createClockListener(String workerId, long startNanos, Runnable onRoutable) {
+        onRoutable.run();
+        return (_, _) -> false;
     }
 
     /** A replica on {@code workerId} has just become suspect. */

@@ -12,6 +12,7 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaTable;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.routing.admission.LoadTracker;
 import com.dinvale.modelpool.core.routing.health.ReplicaHealth;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The router's end of one open link to a worker. It keeps the routes' replicas equal to the worker's replica table. */
@@ -39,7 +39,10 @@ public final class WorkerConnection<P> {
     private List<LoadTracker> loadTrackers = List.of();
     private List<ReadyReplica> replicas = List.of();
     private @Nullable ReplicaTable table;
-    private LongConsumer clockListener = _ -> {};
+    private WorkerClockListener clockListener = (_, _) -> false;
+
+    /** The worker's clock can check the lease. Until then, its results could follow the end of the lease unnoticed. */
+    private boolean routable;
 
     /** The connection is one of {@code connections} until it closes. {@code routes} is the router's live map. */
     WorkerConnection(
@@ -66,9 +69,12 @@ public final class WorkerConnection<P> {
         }
         if (table == null && message.hasReplicaTable()) {
             clockListener =
-                    host.createClockListener(workerId, message.getReplicaTable().getStartNanos());
+                    host.createClockListener(workerId, message.getReplicaTable().getStartNanos(), this::markRoutable);
         }
-        clockListener.accept(message.getClockNanos());
+        if (clockListener.checkLease(message.getClockNanos(), session.measureRoundTripNanos(message))) {
+            // Each worker that is first heard after the next renewal would end that lease too.
+            List.copyOf(connections).forEach(WorkerConnection::startLivenessCheck);
+        }
         host.onWorkerMessage();
         session.onMessage(message, payload);
         if (message.hasProbeReply()) {
@@ -84,6 +90,11 @@ public final class WorkerConnection<P> {
         } else if (message.hasReplicaCrash()) {
             recordCrash(message.getReplicaCrash());
         }
+    }
+
+    private void markRoutable() {
+        routable = true;
+        updateReplicas();
     }
 
     private void recordCrash(ReplicaCrash crash) {
@@ -144,8 +155,9 @@ public final class WorkerConnection<P> {
         }
     }
 
+    /** Whether the routes have the replicas of the worker's table. */
     boolean hasTable() {
-        return table != null;
+        return table != null && routable;
     }
 
     /** {@code changedModels} are those whose approved digests the new policy has changed. */
@@ -198,7 +210,7 @@ public final class WorkerConnection<P> {
                 route.applyRouting(routing);
             }
         }
-        List<ReplicaStatus> statuses = own.getReplicasList();
+        List<ReplicaStatus> statuses = routable ? own.getReplicasList() : List.of();
         int sharedCount = Math.max(
                 0,
                 own.getSlotCount()

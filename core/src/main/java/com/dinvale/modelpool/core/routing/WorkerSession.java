@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.Dispatch;
 import com.dinvale.modelpool.api.proto.GatewayMessage;
 import com.dinvale.modelpool.api.proto.Probe;
 import com.dinvale.modelpool.api.proto.WorkerMessage;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import com.dinvale.modelpool.core.routing.selection.Replica;
 import com.dinvale.modelpool.core.routing.state.RoutingContext;
 import java.util.LinkedHashMap;
@@ -31,6 +32,10 @@ final class WorkerSession<P> {
     /** The worker's clock minus this gateway's. Each message gives a lower bound, so deadlines err toward early. */
     private long clockOffsetNanos;
 
+    /** The attempt or probe that was sent at {@link #timedSinceNanos}; 0 if no round trip is being measured. */
+    private long timedId;
+
+    private long timedSinceNanos;
     private Scheduler.Timer livenessTimer;
     private boolean hasMessage;
     private boolean awaitingLiveness;
@@ -91,9 +96,33 @@ final class WorkerSession<P> {
         return nextId++;
     }
 
+    private long createTimedId() {
+        if (timedId == 0) {
+            timedId = nextId;
+            timedSinceNanos = context.scheduler.getNanos();
+        }
+        return createId();
+    }
+
+    /** Returns an upper bound of the time since the worker sent {@code message}, if it ends the timed round trip. */
+    long measureRoundTripNanos(WorkerMessage message) {
+        long answeredId = switch (message.getBodyCase()) {
+            case STARTED -> message.getStarted().getAttemptId();
+            case PROBE_REPLY -> message.getProbeReply().getProbeId();
+            case REFUSED -> message.getRefused().getAttemptId();
+            case COMPLETED -> message.getCompleted().getAttemptId();
+            default -> 0;
+        };
+        if (timedId == 0 || answeredId < timedId) {
+            return WorkerClockListener.UNKNOWN_DELAY;
+        }
+        timedId = 0;
+        return context.scheduler.getNanos() - timedSinceNanos;
+    }
+
     /** Returns the attempt's id. Both times are on this gateway's clock. */
     long sendDispatch(Dispatch.Builder dispatch, P inputs, long lastStartNanos, long stopNanos, Attempt<P> attempt) {
-        long id = createId();
+        long id = createTimedId();
         attempts.put(id, attempt);
         dispatch.setAttemptId(id)
                 .setDeadlineNanos(lastStartNanos + clockOffsetNanos)
@@ -150,7 +179,7 @@ final class WorkerSession<P> {
         }
         awaitingLiveness = true;
         long sinceNanos = context.scheduler.getNanos();
-        sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createId())));
+        sendMessage(GatewayMessage.newBuilder().setProbe(Probe.newBuilder().setProbeId(createTimedId())));
         livenessTimer.cancel();
         livenessTimer = context.timeouts.schedule(THRESHOLDS.silenceTimeoutNanos(), () -> {
             awaitingLiveness = false;

@@ -1,18 +1,24 @@
 package com.dinvale.modelpool.core.lease;
 
+import static com.dinvale.modelpool.core.WorkerClockListener.UNKNOWN_DELAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.GatewayMember;
+import com.dinvale.modelpool.api.proto.LeaseGrant;
+import com.dinvale.modelpool.api.proto.LeaseReplyMessage;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.PeerMessage;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
 import com.dinvale.modelpool.api.proto.WorkerDirectory;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.core.WorkerClockListener;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -191,11 +197,60 @@ class GatewayCoordinatorTest implements GatewayCoordinator.Host {
             long firstStartNanos, long secondStartNanos, boolean expectedLease) {
         GatewayCoordinator gateway = startWithPolicy(COMMON);
         gateway.onPeerMessage(createConfirmation(COMMON).build());
-        gateway.createClockListener("worker", firstStartNanos).accept(SECOND);
+        gateway.createClockListener("worker", firstStartNanos, () -> {}).checkLease(SECOND, UNKNOWN_DELAY);
 
-        gateway.createClockListener("worker", secondStartNanos).accept(100 * SECOND);
+        gateway.createClockListener("worker", secondStartNanos, () -> {}).checkLease(100 * SECOND, UNKNOWN_DELAY);
 
         assertThat(gateway.hasLease()).isEqualTo(expectedLease);
+    }
+
+    @Test
+    void workerThatWasSilentBetweenTwoPausesShowsTheSecond() {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        WorkerClockListener busy = gateway.createClockListener("busy", 1, () -> {});
+        WorkerClockListener silent = gateway.createClockListener("silent", 1, () -> {});
+        busy.checkLease(SECOND, UNKNOWN_DELAY);
+        silent.checkLease(SECOND, UNKNOWN_DELAY);
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+        assertThat(busy.checkLease(11 * SECOND, UNKNOWN_DELAY)).isTrue();
+        clock.advanceBy(SECOND);
+        gateway.onPeerMessage(createConfirmation(COMMON).build());
+        assertThat(gateway.hasLease()).isTrue();
+
+        silent.checkLease(22 * SECOND, UNKNOWN_DELAY);
+
+        assertThat(gateway.hasLease()).isFalse();
+    }
+
+    @Test
+    void newWorkerProcessesWaitOnlyForOneRoundTripToTheLeader() {
+        GatewayCoordinator gateway = startWithPolicy(COMMON);
+        gateway.onLeaderConnected();
+        grantLastRenewal(gateway);
+        List<String> routableIds = new ArrayList<>();
+        for (String workerId : List.of("first", "second")) {
+            clock.advanceBy(1000);
+            gateway.createClockListener(workerId, 1, () -> routableIds.add(workerId));
+        }
+        assertThat(routableIds).isEmpty();
+
+        grantLastRenewal(gateway);
+        assertThat(routableIds).containsExactly("first");
+        grantLastRenewal(gateway);
+        assertThat(routableIds).containsExactly("first", "second");
+
+        clock.advanceBy(1000);
+        gateway.createClockListener("first", 1, () -> routableIds.add("first again"));
+        assertThat(routableIds).endsWith("first again");
+    }
+
+    private void grantLastRenewal(GatewayCoordinator gateway) {
+        gateway.onLeaderMessage(ControllerMessage.newBuilder()
+                .setLease(LeaseReplyMessage.newBuilder()
+                        .setGrant(LeaseGrant.newBuilder()
+                                .setIncarnation(INCARNATION)
+                                .setRenewalNanos(lastReport.getRenewalNanos())))
+                .build());
     }
 
     @Test
