@@ -3,6 +3,7 @@ import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.DemandReport;
+import com.dinvale.modelpool.api.proto.FenceProbe;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
 import com.dinvale.modelpool.api.proto.LeaseRequestMessage;
 import com.dinvale.modelpool.api.proto.LinkedWorker;
@@ -44,7 +45,8 @@ import java.util.stream.Stream;
  * <p>Arguments: a directory with the credentials in worker/ and gateway/; the controllers' link addresses; a file with
  * one "model requests-per-second service-milliseconds" per line; a prefix for the ids; the numbers of workers and of
  * gateways. A process has one handshake thread, so give it at most 500 workers. Four times a second it prints the Unix
- * time in milliseconds, the connected workers, and the totals of lost sessions, replica changes and fetches.
+ * time in milliseconds, the connected workers, the totals of lost sessions, replica changes and fetches, the lowest
+ * revision of a worker, and the pinned replicas.
  */
 public final class SyntheticNodes {
     private static final long MILLISECOND = 1_000_000;
@@ -86,10 +88,18 @@ public final class SyntheticNodes {
         }
         while (true) {
             Thread.sleep(250 - System.currentTimeMillis() % 250);
-            System.out.printf(
-                    "%d %s %s %s %s%n",
-                    System.currentTimeMillis(), CONNECTED_COUNT, LOST_SESSION_COUNT, CHANGE_COUNT, FETCH_COUNT);
+            System.out.println(loop.callAndWait(SyntheticNodes::formatCounters));
         }
+    }
+
+    private static String formatCounters() {
+        long minRevision = WORKERS.stream().mapToLong(Worker::getPolicyRevision).min().orElse(0);
+        long pinnedCount = WORKERS.stream()
+                .flatMap(worker -> worker.core.listReplicas().stream())
+                .filter(replica -> replica.getReplicaClass() == ReplicaClass.PINNED)
+                .count();
+        return "%d %s %s %s %s %d %d"
+                .formatted(System.currentTimeMillis(), CONNECTED_COUNT, LOST_SESSION_COUNT, CHANGE_COUNT, FETCH_COUNT, minRevision, pinnedCount);
     }
 
     /** Returns a loopback address, so that nothing is dialled or resolved on another machine. */
@@ -247,6 +257,7 @@ public final class SyntheticNodes {
         private final NodeHello hello;
         private final LeaderLink link;
         private PolicySnapshot policy = PolicySnapshot.NONE;
+        private FenceProbe lastProbe = FenceProbe.getDefaultInstance();
 
         Gateway(String id, List<Traffic> traffic, Transport transport, List<Address> controllers) {
             hello = NodeHello.newBuilder()
@@ -265,6 +276,7 @@ public final class SyntheticNodes {
                             .setIncarnation(hello.getIncarnation())
                             .setLinkAddress(hello.getGateway().getLinkAddress())
                             .setAppliedRevision(policy.getRevision())
+                            .setProbe(lastProbe)
                             .setRenewalNanos(System.nanoTime())));
         }
 
@@ -310,6 +322,8 @@ public final class SyntheticNodes {
         public void onLeaderMessage(ControllerMessage message) {
             if (message.hasPolicyUpdate()) {
                 policy = policy.applyUpdate(message.getPolicyUpdate());
+            } else if (message.getLease().hasProbe()) {
+                lastProbe = message.getLease().getProbe();
             } else if (message.getModelRoutings().getLinkedWorkersRequested()) {
                 DemandReport.Builder report = DemandReport.newBuilder();
                 WORKERS.forEach(worker -> report.addLinkedWorkers(worker.describeReplicas()));
