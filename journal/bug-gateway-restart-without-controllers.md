@@ -4,7 +4,7 @@
 
 **Cause.** A restarted gateway could not know whether it alone had confirmed a revocation.
 
-**Fix.** It resumes from its stored policy (`ApprovalLease.tryResume`), once every voter has answered and one of them is caught up. A copied or restored file is not resumable, because the disk records the file's inode and creation time.
+**Fix.** It resumes from its stored policy (`ApprovalLease.tryResume`), once every voter has answered with its own state, and one of them is caught up. A copied or restored file is not resumable, because the disk records the file's inode and creation time.
 
 **Cost.** A block-level snapshot of a disk cannot be recognized. Because every voter must answer, that does harm only if half of them have one, the others have missed a revocation, and no controller is reachable.
 
@@ -12,4 +12,6 @@
 
 **No fix is possible.** In one execution the controllers stop, and all gateways restart with their disks. In another, the gateways and their workers are cut off; the gateways stop, an operator forces their removal, a revocation is acknowledged, and they restart. Their disks and all their messages, the workers' included, are the same in both. Serving in the first means serving the revoked key for good in the second (`gatewaysThatWereAllRemovedByForceDoNotResume`). The second could only be excluded by making every forced removal wait until the dead machines' disks are erased. Safety was chosen.
 
-**Tests.** `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` is expected to fail.
+**One of three down, and a second restarted** after more than 4 s, also ends serving until the third or a controller returns; a model-run black-box test of the controllers showed it. The two that run see the same as in this execution: the survivor was cut off, the other two confirmed a revocation, and the restarted one returned from a block-level snapshot. Resuming with a majority would thus let a single old disk revive a revoked key, so here too safety was chosen.
+
+**Tests.** `GatewayMembershipTest.allButOneGatewayResumeFromTheirDisksWithoutControllers`; `gatewaysServeAfterAllHaveRestartedWithoutControllers` and `majorityServesAfterOneOfItHasRestartedWithoutControllers` are expected to fail.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Kills the leader of three real controllers that serve SyntheticNodes.java over TLS, and times the recovery.
 
-Usage: kill_leader.py [PROCESS_COUNT]. Each process has 400 workers and 4 gateways; the default is 10. All addresses are
-on loopback. Each controller gets an eighth of the CPUs, and the synthetic nodes get the rest.
+Ten processes have 400 workers and 4 gateways each, all on loopback. Each controller gets an eighth of the CPUs, and the
+synthetic nodes get the rest; use 32.
 """
 
 import json
@@ -154,7 +154,7 @@ def measure_change(cluster: Cluster, rate: int) -> str:
 
 def main() -> None:
     home = subprocess.check_output([CHECKOUT / "bin/build"], text=True).strip()
-    cluster = Cluster(home, int(sys.argv[1]) if len(sys.argv) > 1 else 10)
+    cluster = Cluster(home, process_count=10)
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         try:

@@ -198,6 +198,8 @@ final class FaultInjector {
             Policy backup = backupsByGateway.put(gateway, gateway.getStoredPolicy());
             if (world.drawChance(0.3)) {
                 gateway.replaceDisk(backup == null ? Policy.getDefaultInstance() : backup);
+            } else if (world.drawChance(0.2)) {
+                gateway.swapDisks();
             }
         }
         scheduleRepair(() -> startNode(node));

@@ -33,6 +33,8 @@ final class GatewayNode extends Node {
 
     private @Nullable Incarnation incarnation;
     private StoredPolicy disk = StoredPolicy.createEmpty(1);
+    private StoredPolicy previousDisk = StoredPolicy.createEmpty(2);
+    private long lastStorageId = 2;
     private long socketId = 1;
 
     GatewayNode(World world, String id) {
@@ -117,7 +119,15 @@ final class GatewayNode extends Node {
 
     /** The gateway must be stopped. A copy of a directory has another storage id, and is not resumable. */
     void replaceDisk(Policy policy) {
-        disk = new StoredPolicy(disk.storageId() + 1, policy, false);
+        previousDisk = disk;
+        disk = new StoredPolicy(++lastStorageId, policy, false);
+    }
+
+    /** The gateway must be stopped. Its next process uses the directory that was last replaced. */
+    void swapDisks() {
+        StoredPolicy replaced = disk;
+        disk = previousDisk;
+        previousDisk = replaced;
     }
 
     /** The gateway must be stopped. Its next process has the same address, but another kernel. */

@@ -109,6 +109,61 @@ class GatewayMembershipTest {
         assertThat(world.gateways).allMatch(gateway -> gateway.hasLease() != copied);
     }
 
+    private void restartWithOtherDisks(List<GatewayNode> gateways) {
+        gateways.forEach(Node::killProcess);
+        gateways.forEach(GatewayNode::swapDisks);
+        gateways.forEach(Node::startProcess);
+        world.time.advanceBy(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, false", "3, 1, true", "3, 2, false"})
+    void gatewayThatReturnsToItsPreviousDiskRevivesNothing(
+            int gatewayCount, int movedCount, boolean expectedAcknowledgement) {
+        startPool(gatewayCount);
+        List<GatewayNode> stale = List.of(world.gateways.getLast());
+        List<GatewayNode> moved = world.gateways.subList(0, movedCount);
+        changeBlocks(stale, world.nodes, 1);
+        restartWithOtherDisks(moved);
+        boolean acknowledged = revokeWithin(10 * SECOND);
+        world.controllers.forEach(Node::killProcess);
+        for (GatewayNode witness : world.gateways.subList(movedCount, gatewayCount - 1)) {
+            witness.killProcess();
+            witness.replaceDisk(Policy.getDefaultInstance());
+            witness.startProcess();
+        }
+        changeBlocks(stale, world.nodes, -1);
+
+        restartWithOtherDisks(moved);
+
+        assertThat(acknowledged).isEqualTo(expectedAcknowledgement);
+        assertThat(world.gateways).allMatch(gateway -> gateway.hasLease() != acknowledged);
+    }
+
+    @Test
+    void gatewayWithANewDiskConfirmsChangesOnceItsOnlyPeerIsRemovedByForce() {
+        startPool(2);
+        world.gateways.getLast().killProcess();
+        restartWithOtherDisks(List.of(world.gateways.getFirst()));
+        world.time.advanceBy(60 * SECOND);
+        assertThat(world.gateways.getFirst().hasLease()).isTrue();
+
+        forceRemovals(List.of(world.gateways.getLast()));
+
+        assertThat(revokeWithin(SECOND)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-gateway-restart-without-controllers.md", message = "gateways that serve")
+    void majorityServesAfterOneOfItHasRestartedWithoutControllers() {
+        startPool(3);
+        world.gateways.getLast().killProcess();
+
+        restartWithoutControllers(List.of(world.gateways.getFirst()));
+
+        assertThat(world.gateways.subList(0, 2)).as("gateways that serve").allMatch(GatewayNode::hasLease);
+    }
+
     @Test
     void gatewaysThatWereAllRemovedByForceDoNotResume() {
         startPool(2);

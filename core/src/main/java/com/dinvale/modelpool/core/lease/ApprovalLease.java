@@ -160,8 +160,9 @@ final class ApprovalLease {
     }
 
     /**
-     * Ends the recovery of a gateway whose disk is resumable. Every voter must have answered, so that a minority of old disks
-     * does no harm. One must be caught up: gateways that have all restarted may all have been removed by force.
+     * Ends the recovery of a gateway whose disk is resumable. Every voter must have answered with its own state, so that a
+     * minority of old disks does no harm. One must be caught up: gateways that have all restarted may all have been removed
+     * by force.
      */
     void tryResume() {
         if (caughtUp || !registered) {
@@ -177,14 +178,19 @@ final class ApprovalLease {
                 }
                 currentCount++;
             } else if (!voter.getDeclaredStopped()) {
-                if (peer == null || !hasNothingNewer(peer)) {
+                if (peer == null || !hasNothingNewer(peer) || !hasOwnState(peer, voter)) {
                     return;
                 }
                 hasCaughtUpPeer |= peer.latest.getCaughtUp();
-                currentCount += peer.latest.getCaughtUp() || peer.latest.getResumed() ? 1 : 0;
+                currentCount++;
             }
         }
         caughtUp = hasCaughtUpPeer && currentCount >= Quorums.getMajoritySize(voters.size());
+    }
+
+    private static boolean hasOwnState(Peer peer, GatewayMember voter) {
+        return peer.latest.getCaughtUp()
+                || (peer.latest.getResumed() && peer.latest.getStorageId() == voter.getStorageId());
     }
 
     /**

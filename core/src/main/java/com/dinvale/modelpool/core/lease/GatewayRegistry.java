@@ -132,8 +132,7 @@ final class GatewayRegistry {
     }
 
     boolean hasLiveBlockingSet(List<GatewayMember> members) {
-        List<GatewayMember> voters = GatewayMembers.listVoters(members);
-        return voters.size() - listSilentMembers(voters).size() >= Math.max(1, Quorums.getBlockingSize(voters.size()));
+        return Quorums.hasBlockingSet(members, records, this::isLive);
     }
 
     private List<GatewayMember> listSilentMembers(List<GatewayMember> members) {

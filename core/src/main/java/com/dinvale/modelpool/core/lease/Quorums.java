@@ -1,5 +1,10 @@
 package com.dinvale.modelpool.core.lease;
 
+import com.dinvale.modelpool.api.proto.GatewayMember;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
 /** The sizes of the two kinds of gateway quorum. Every majority intersects every blocking set. */
 final class Quorums {
     private Quorums() {}
@@ -10,5 +15,29 @@ final class Quorums {
 
     static int getBlockingSize(int gatewayCount) {
         return (gatewayCount + 1) / 2;
+    }
+
+    /**
+     * Returns whether the voters whose records pass {@code filter} can keep every other one of {@code members} from a lease.
+     * One that has left its registered directory may return to it and resume, so another must reveal that it is behind.
+     */
+    static boolean hasBlockingSet(
+            List<GatewayMember> members, Map<String, GatewayRecord> records, Predicate<GatewayRecord> filter) {
+        List<GatewayMember> voters = GatewayMembers.listVoters(members);
+        int passingCount = 0;
+        int sameStorageCount = 0;
+        // No gateway resumes without the answer of such a voter (ApprovalLease.tryResume).
+        boolean hasRequiredVoter = false;
+        for (GatewayMember voter : voters) {
+            GatewayRecord record = GatewayRecord.findRecord(records, voter);
+            if (record != null && filter.test(record)) {
+                passingCount++;
+                if (voter.getStorageId() == 0 || voter.getStorageId() == record.latest.getStorageId()) {
+                    sameStorageCount++;
+                    hasRequiredVoter |= !voter.getDeclaredStopped();
+                }
+            }
+        }
+        return (hasRequiredVoter ? passingCount : sameStorageCount) >= Math.max(1, getBlockingSize(voters.size()));
     }
 }

@@ -105,11 +105,8 @@ final class RevocationFence {
 
     private boolean isSetFenced(List<GatewayMember> members, long revision, long atNanos, long minProbedNanos) {
         int appliedCount = 0;
-        int waitedCount = 0;
-        int voterCount = 0;
         for (GatewayMember member : members) {
             GatewayRecord record = GatewayRecord.findRecord(records, member);
-            voterCount += member.getNonvoting() ? 0 : 1;
             if (isPresumedStopped(member, atNanos) && isDeclarationConfirmed(member, members, atNanos)) {
                 // It cannot serve, but it does not shrink the blocking set: stale gateways still count it as a voter.
                 appliedCount++;
@@ -118,10 +115,14 @@ final class RevocationFence {
                 // The process at the registered address may be paused rather than gone, so its lease must run out.
                 boolean sameAddress = record.latest.getLinkAddress().equals(member.getLinkAddress());
                 appliedCount += appliedNanos <= atNanos - (sameAddress ? 0 : LeaseTiming.FENCE_WAIT_NANOS) ? 1 : 0;
-                waitedCount += !member.getNonvoting() && appliedNanos <= atNanos - LeaseTiming.FENCE_WAIT_NANOS ? 1 : 0;
             }
         }
-        return appliedCount == members.size() || waitedCount >= Math.max(1, Quorums.getBlockingSize(voterCount));
+        return appliedCount == members.size()
+                || Quorums.hasBlockingSet(
+                        members,
+                        records,
+                        record -> record.probedNanos >= minProbedNanos
+                                && record.getAppliedNanos(revision) <= atNanos - LeaseTiming.FENCE_WAIT_NANOS);
     }
 
     private boolean isPresumedStopped(GatewayMember member, long atNanos) {
