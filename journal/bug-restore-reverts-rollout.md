@@ -8,9 +8,14 @@
 
 **Fix.** Unless a running majority vouches for the state, the restore keeps only the records that had completed at the version that is still active, and halts if no revision has followed. A first version kept every halt, which revived one after a successful second attempt. A second dropped it, so that a bad version completed without any request. It now becomes a trial that needs a result. The leader derives the others from the replicas.
 
-**Still open.** During that trial the earlier version serves again, even if the second attempt had completed (`secondAttemptThatCompletedAfterTheBackupStaysInService`, expected to fail). The leader would have to judge the record by the running replicas; that was not built.
+During that trial the earlier version served again, even if the second attempt had completed; in a full pool it did so for good. So a record that may have missed revisions is now
+marked `possibly_outdated`. The leader sends no routing for it, asks the gateways for their last one, and compares the record with that and with the ready replicas.
+A version that alone was serving skips the trial, and can still halt. If neither expected version was serving, the record is derived again. The routings also help where no record is left.
 
-**Tests.** `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout`.
+**Cost.** Such a leader waits its full 3.5 s before it starts loads.
 
-**In a full pool.** A model-run black-box test showed that the new trial then has no room. The completed version was unloaded, the rollout stayed `blocked`, and the
-retired digest answered 10 of 10 requests, in two runs. The expected-to-fail test does not cover this form.
+**Limit.** If the model has no replica and every gateway has restarted too, nothing shows how a second attempt ended: both outcomes leave the same backup and the same policy.
+The trial then runs, because the backup's halt is the only evidence.
+
+**Tests.** `RestoredRolloutTest`; `ForcedRestoreTest.backupKeepsOnlyTheRolloutRecordsThatCannotBeOutdated`, `haltBecomesATrialIfALaterRevisionMayHaveRepeatedTheRollout`.
+`RestoredRolloutTest.secondAttemptStaysInServiceWithoutReplicasAndRoutings` is expected to fail.

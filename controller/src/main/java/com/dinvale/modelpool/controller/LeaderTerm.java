@@ -199,14 +199,15 @@ final class LeaderTerm implements LeaderContext, StateWriter {
             PolicyLineage.extendLineage(command.getPolicyUpdateBuilder().getPolicyBuilder(), segmentId, false);
         }
         long startNanos = loop.getNanos();
-        return trackOperation(member.commitCommand(command.setTerm(raftTerm))).handle((_, failure) -> {
-            if (failure != null && !hasAppliedSuccessor(command)) {
-                throw new CompletionException(failure);
-            }
-            metrics.recordCommit(loop.getNanos() - startNanos);
-            refreshState();
-            return state;
-        });
+        return trackOperation(member.commitCommand(command.setTerm(raftTerm).setTracksRollouts(true)))
+                .handle((_, failure) -> {
+                    if (failure != null && !hasAppliedSuccessor(command)) {
+                        throw new CompletionException(failure);
+                    }
+                    metrics.recordCommit(loop.getNanos() - startNanos);
+                    refreshState();
+                    return state;
+                });
     }
 
     /** Applying a successor ends the term, which can happen before the loop has handled the reply to {@code command}. */

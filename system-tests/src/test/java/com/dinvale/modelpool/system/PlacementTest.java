@@ -141,9 +141,7 @@ class PlacementTest {
     @Test
     void digestThatFailsToLoadHaltsItsRollout() throws IOException {
         String goodDigest = cluster.pushModel("good", 2, 0);
-        String badDigest = cluster.getCluster()
-                .pushFiles(List.of(Files.writeString(directory.resolve("bad.model"), "no header\n")))
-                .getFirst();
+        String badDigest = pushUnloadableModel();
         applyModel("halted", 2, goodDigest);
         waitUntilServing("halted");
 
@@ -156,6 +154,29 @@ class PlacementTest {
                 .noneMatch(event -> event.path("digest").asString().equals(goodDigest));
         assertThat(cluster.runCommand("describe", "halted").requireSuccess())
                 .contains("halted: ", badDigest + ", 0 ready", goodDigest + ", 2 ready", "load_failed on worker-");
+    }
+
+    @Test
+    void restoreOfAHaltedRolloutIntoAnEmptyPoolServesTheProvenDigest() throws IOException {
+        String goodDigest = cluster.pushModel("good", 2, 0);
+        applyModel("restored", 2, goodDigest);
+        waitUntilServing("restored");
+        applyModel("restored", 2, goodDigest, pushUnloadableModel());
+        waitForPhase("restored", "halted");
+        String backup = directory.resolve("backup.json").toString();
+        cluster.runCommand("snapshot", "save", backup).requireSuccess();
+        emptyPool();
+
+        cluster.runCommand("snapshot", "restore", backup, "--reapprove").requireSuccess();
+
+        waitUntilServing("restored");
+        waitForPhase("restored", "halted");
+    }
+
+    private static String pushUnloadableModel() throws IOException {
+        return cluster.getCluster()
+                .pushFiles(List.of(Files.writeString(directory.resolve("bad.model"), "no header\n")))
+                .getFirst();
     }
 
     @Test

@@ -5,20 +5,15 @@ import com.dinvale.modelpool.api.proto.ClientKey;
 import com.dinvale.modelpool.api.proto.ControllerState;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.HistoryEntry;
-import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyUpdate;
-import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import com.dinvale.modelpool.api.proto.VersionProgress;
-import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import com.dinvale.modelpool.core.policy.Author;
 import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -78,9 +73,7 @@ record ForcedRestore(
         ReplicatedState current = committed ? recovered : dropOutdatedRollouts(stored, recovered);
         ReplicatedState newest = backup == null ? current : BackupMerge.mergeBackup(current, backup);
         warnings.addAll(describeLostTokens(stored, newest));
-        ReplicatedState selected = backup == null || keepModels
-                ? newest
-                : restoreModels(newest, backup.policy().getPolicy());
+        ReplicatedState selected = backup == null || keepModels ? newest : restoreModels(newest, backup);
         boolean revoking = selected.message().getRevocationsList().stream()
                 .anyMatch(
                         revocation -> revocation.getRevision() > newest.policy().getRevision());
@@ -90,31 +83,10 @@ record ForcedRestore(
         return new Selection(possibleCopy ? clearGatewayAddresses(selected) : selected, revoking, warnings);
     }
 
-    /**
-     * A rollout progresses without a revision, so one that had not ended in {@code stored} may have ended since. The leader
-     * derives a missing record from the replicas.
-     */
+    /** Takes the records from {@code stored}, because {@code recovered} treats all later changes as one that is just being made. */
     private static ReplicatedState dropOutdatedRollouts(ReplicatedState stored, ReplicatedState recovered) {
-        ControllerState.Builder next = recovered.message().toBuilder().clearRollouts();
-        // A later revision may have undone and repeated a halted rollout.
-        boolean unchanged = stored.policy().getRevision() == recovered.policy().getRevision();
-        for (ModelPolicy model : recovered.policy().getPolicy().getModelsList()) {
-            RolloutRecord record = stored.rollouts().findRecord(model.getName());
-            if (record == null || !RolloutRecords.matchesPolicy(record, model)) {
-                continue;
-            }
-            Stage stage = record.getActive().getStage();
-            if (stage == Stage.COMPLETE || (stage == Stage.HALTED && unchanged)) {
-                next.addRollouts(record);
-            } else if (stage == Stage.HALTED) {
-                next.addRollouts(record.toBuilder()
-                        .setActive(VersionProgress.newBuilder()
-                                .setVersion(record.getActive().getVersion())
-                                .setStage(Stage.UNCHECKED)
-                                .setResultRequired(true)));
-            }
-        }
-        return ReplicatedState.parseState(next.build());
+        boolean changed = stored.policy().getRevision() != recovered.policy().getRevision();
+        return recovered.replaceRollouts(stored.rollouts().retainEndedRollouts(changed));
     }
 
     /** A backup of a cluster that neither a log nor a gateway holds may replace only an unused cluster. */
@@ -268,7 +240,8 @@ record ForcedRestore(
         return BackupMerge.markRecovered(stored.applyCommand(command.build()));
     }
 
-    private ReplicatedState restoreModels(ReplicatedState newest, Policy restored) {
+    private ReplicatedState restoreModels(ReplicatedState newest, ReplicatedState source) {
+        Policy restored = source.policy().getPolicy();
         try {
             new PoolChange(restored.getModelsList(), OptionalLong.empty(), true, reapprove)
                     .checkPreconditions(newest.policy(), newest.message().getRevocationsList());
@@ -285,7 +258,11 @@ record ForcedRestore(
                         .build(),
                 Author.ROOT,
                 "restore the models of revision " + restored.getRevision());
-        return command == null ? newest : newest.applyCommand(command.build());
+        return command == null
+                ? newest
+                : newest.applyCommand(
+                        command.addAllRollouts(BackupMerge.listRolloutRecords(newest, source, restored.getModelsList()))
+                                .build());
     }
 
     private static String getClusterId(ReplicatedState state) {

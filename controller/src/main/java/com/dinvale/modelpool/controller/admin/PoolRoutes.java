@@ -15,6 +15,7 @@ import com.dinvale.modelpool.api.proto.StateCommand;
 import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.Futures;
 import com.dinvale.modelpool.core.policy.Author;
+import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
@@ -87,12 +88,16 @@ public final class PoolRoutes {
             long revision = writer.getState().policy().getRevision();
             return writer.awaitAcknowledgement(revision).thenApply(_ -> Map.of("revision", revision));
         });
-        routes.addRoute("PUT", "/v1/pool", request -> replacePool(request, () -> parsePool(request)));
+        routes.addRoute(
+                "PUT",
+                "/v1/pool",
+                request -> replacePool(request, () -> createChange(request, parsePool(request), null)));
         routes.addRoute("PUT", "/v1/snapshot", request -> {
             ReplicatedState state = writer.getState();
-            return replacePool(
-                    request,
-                    () -> Backup.parseTree(request.parseBody()).selectModels(state, request.hasFlag("reapprove")));
+            return replacePool(request, () -> {
+                Backup backup = Backup.parseTree(request.parseBody());
+                return createChange(request, backup.selectModels(state, request.hasFlag("reapprove")), backup.state());
+            });
         });
         routes.addRoute(
                 "GET",
@@ -159,10 +164,20 @@ public final class PoolRoutes {
         return PoolFile.parseJson(request.copyBody()).models();
     }
 
-    private CompletableFuture<?> replacePool(AdminRequest request, Supplier<List<ModelPolicy>> models) {
+    private static PoolChange createChange(
+            AdminRequest request, List<ModelPolicy> models, @Nullable ReplicatedState backup) {
+        return new PoolChange(
+                models,
+                parseIfMatch(request.ifMatch()),
+                request.hasFlag("prune"),
+                request.hasFlag("reapprove"),
+                backup);
+    }
+
+    private CompletableFuture<?> replacePool(AdminRequest request, Supplier<PoolChange> parser) {
         request.checkParameters("dry_run", "prune", "reapprove", "summary");
         if (request.hasFlag("dry_run")) {
-            return parseAndCommit(request, null, models).thenApply(UnconfirmedChanges.Change::reply);
+            return parseAndCommit(request, null, parser).thenApply(UnconfirmedChanges.Change::reply);
         }
         return unconfirmed.runChange(
                 request,
@@ -171,7 +186,7 @@ public final class PoolRoutes {
                         .flatMap(earlier -> findLastChange(earlier.getRevision()))
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() ->
-                                parseAndCommit(request, attempt.createEntry().build(), models)));
+                                parseAndCommit(request, attempt.createEntry().build(), parser)));
     }
 
     /** Returns the change of {@code revision}, unless a later one has changed the models. */
@@ -187,15 +202,11 @@ public final class PoolRoutes {
 
     /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. {@code entry} is null in a dry run. */
     private CompletableFuture<UnconfirmedChanges.Change> parseAndCommit(
-            AdminRequest request, @Nullable UnacknowledgedChange entry, Supplier<List<ModelPolicy>> models) {
+            AdminRequest request, @Nullable UnacknowledgedChange entry, Supplier<PoolChange> parser) {
         ReplicatedState state = writer.getState();
         return CompletableFuture.supplyAsync(
                         () -> {
-                            PoolChange change = new PoolChange(
-                                    models.get(),
-                                    parseIfMatch(request.ifMatch()),
-                                    request.hasFlag("prune"),
-                                    request.hasFlag("reapprove"));
+                            PoolChange change = parser.get();
                             change.checkPreconditions(
                                     state.policy(), state.message().getRevocationsList());
                             SchemaCheck.checkMembers(state.policy(), change.models(), memberPoller);
@@ -250,6 +261,9 @@ public final class PoolRoutes {
                                     .build(),
                             request.author(),
                             request.parameters().getOrDefault("summary", "apply"));
+                    if (command != null && change.backup() != null) {
+                        command.addAllRollouts(BackupMerge.listRolloutRecords(state, change.backup(), models));
+                    }
                     return entry == null || command == null ? null : command.setUnacknowledgedChange(entry);
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(

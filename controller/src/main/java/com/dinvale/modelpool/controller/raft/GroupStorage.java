@@ -198,7 +198,9 @@ record GroupStorage(Path directory, GroupOrigin origin) {
                 : new LogEnd(
                         parseSnapshotEnd(snapshot).getTerm(),
                         parseSnapshotEnd(snapshot).getIndex(),
-                        ReplicatedState.parseState(StateFiles.readMessage(snapshot, ControllerState.parser())),
+                        ReplicatedState.parseSnapshot(
+                                StateFiles.readMessage(snapshot, ControllerState.parser()),
+                                parseSnapshotEnd(snapshot).getIndex()),
                         false);
         for (LogSegmentPath segment : listSegments()) {
             List<LogEntryProto> entries = new ArrayList<>();

@@ -86,8 +86,8 @@ final class PolicyStateMachine extends BaseStateMachine {
                                 StateFiles.syncPath(file);
                                 StateFiles.syncPath(snapshotDirectory);
                                 StateFiles.syncPath(snapshotDirectory.resolve(".."));
-                                state = ReplicatedState.parseState(
-                                        StateFiles.readMessage(file, ControllerState.parser()));
+                                state = ReplicatedState.parseSnapshot(
+                                        StateFiles.readMessage(file, ControllerState.parser()), snapshot.getIndex());
                                 setLastAppliedTermIndex(snapshot.getTermIndex());
                             }
                         },
@@ -132,7 +132,7 @@ final class PolicyStateMachine extends BaseStateMachine {
         TermIndex applied = getLastAppliedTermIndex();
         Path file =
                 storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-        StateFiles.writeMessage(file, state.message());
+        StateFiles.writeMessage(file, state.createSnapshot(applied.getIndex()));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), applied));
         return applied.getIndex();
     }

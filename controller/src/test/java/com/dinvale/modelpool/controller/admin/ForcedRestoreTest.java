@@ -22,8 +22,6 @@ import com.dinvale.modelpool.core.policy.ChangeRefusedException;
 import com.dinvale.modelpool.core.policy.GatewayPoll;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
-import com.dinvale.modelpool.core.rollout.RolloutRecords;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,20 +206,16 @@ class ForcedRestoreTest {
                 .returns(true, VersionProgress::getResultRequired);
     }
 
-    @Test
-    @ExpectedFailure(
-            journal = "bug-restore-reverts-rollout.md",
-            message = "trial of a version whose second attempt has completed")
-    void secondAttemptThatCompletedAfterTheBackupStaysInService() {
-        ReplicatedState halted = recordRollout(VersionProgress.Stage.HALTED);
+    /** {@code RestoredRolloutTest} shows what the leader does with such a record. */
+    @ParameterizedTest
+    @CsvSource({"HALTED", "COMPLETE"})
+    void recordIsMarkedIfALaterRevisionMayHaveRepeatedTheRollout(VersionProgress.Stage stage) {
         ReplicatedState restored = new ForcedRestore(
-                        halted, pollGateway(approveOnly(newest, "revoked-after")), true, false, false)
+                        recordRollout(stage), pollGateway(approveOnly(newest, "revoked-after")), true, false, false)
                 .selectState(null, false)
                 .state();
 
-        assertThat(restored.message().getRolloutsList())
-                .as("trial of a version whose second attempt has completed")
-                .noneMatch(RolloutRecords::isOnTrial);
+        assertThat(restored.message().getRolloutsList()).singleElement().matches(RolloutRecord::getPossiblyOutdated);
     }
 
     private ReplicatedState recordRollout(VersionProgress.Stage stage) {

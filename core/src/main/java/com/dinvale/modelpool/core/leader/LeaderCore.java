@@ -98,9 +98,12 @@ public final class LeaderCore implements AutoCloseable {
             gatewayIds.add(id);
 
             List<ModelRouting> routings = planner.getRollouts().listRoutings();
-            if (!routings.isEmpty()) {
+            boolean requested = planner.getRollouts().needsGatewayRoutings();
+            if (!routings.isEmpty() || requested) {
                 ControllerMessage.Builder message = createRoutingMessage(routings);
-                message.getModelRoutingsBuilder().setLinkedWorkersRequested(planner.isDiscovering());
+                message.getModelRoutingsBuilder()
+                        .setLinkedWorkersRequested(planner.isDiscovering())
+                        .setRoutingsRequested(requested);
                 host.sendMessage(id, message.build());
             }
             host.sendMessage(

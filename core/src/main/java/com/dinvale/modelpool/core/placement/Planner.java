@@ -128,6 +128,7 @@ public final class Planner {
         report.getModelsList().forEach(demand -> models.applyDemand(gatewayId, demand, report.getIntervalNanos()));
         workers.applyGatewayReport(gatewayId, report);
         rollouts.recordGatewayMessage(gatewayId);
+        rollouts.recordRoutings(report.getRoutingsList());
     }
 
     /** Loads a replica of the model unless it has one, as a waiting request would. */
@@ -214,7 +215,8 @@ public final class Planner {
         return termNanos >= LIVENESS.discoveryNanos()
                 || all.isEmpty()
                 || (all.stream().anyMatch(model -> model.getReserveReplicas() > 0)
-                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true)));
+                        && all.stream().allMatch(model -> state.isReserveSatisfied(model, _ -> true))
+                        && !rollouts.needsGatewayRoutings());
     }
 
     /** Returns the models that have changed or wait for something, and of the others a different few in each round. */
@@ -241,8 +243,9 @@ public final class Planner {
     }
 
     private void planDemand(List<ModelState> dueModels) {
+        List<Rule> replacementRules = DemandRules.listReplacementRules(rollouts.hasUnreportedGateway());
         for (ModelState model : dueModels) {
-            applyRules(DemandRules.REPLACEMENT_RULES, model);
+            applyRules(replacementRules, model);
             models.updateSupply(model);
             writer.applyActions(DemandRules.scaleIn(state, model, rollouts.hasUnreportedGateway()));
         }

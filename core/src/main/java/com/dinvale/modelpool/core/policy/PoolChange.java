@@ -25,10 +25,20 @@ import org.jspecify.annotations.Nullable;
  * @param expectedRevision from {@code If-Match}
  * @param prune allows models to be dropped
  * @param reapprove allows revoked digests to return
+ * @param backup the source of {@code models}, if that is a backup
  */
-public record PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
+public record PoolChange(
+        List<ModelPolicy> models,
+        OptionalLong expectedRevision,
+        boolean prune,
+        boolean reapprove,
+        @Nullable ReplicatedState backup) {
     /** A real runtime holds the file and its own copy of the weights while it loads, besides this much of its own. */
     private static final long RUNTIME_OVERHEAD_BYTES = 256L << 20;
+
+    public PoolChange(List<ModelPolicy> models, OptionalLong expectedRevision, boolean prune, boolean reapprove) {
+        this(models, expectedRevision, prune, reapprove, null);
+    }
 
     /** The pool is not at the expected revision. */
     public static final class StaleRevisionException extends ChangeRefusedException {

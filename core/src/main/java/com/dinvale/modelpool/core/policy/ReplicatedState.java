@@ -50,6 +50,28 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
         return new ReplicatedState(message, policy, RolloutLedger.parseState(message, policy));
     }
 
+    /** Returns this state with those records of {@code ledger} that match its policy. */
+    public ReplicatedState replaceRollouts(RolloutLedger ledger) {
+        ControllerState.Builder next = message.toBuilder().clearRollouts().addAllRollouts(ledger.listRecords());
+        RolloutLedger matching = RolloutLedger.parseState(next.build(), policy);
+        return new ReplicatedState(
+                next.clearRollouts().addAllRollouts(matching.listRecords()).build(), policy, matching);
+    }
+
+    /** Returns the state in the snapshot file of the log entry {@code index}. */
+    public static ReplicatedState parseSnapshot(ControllerState message, long index) {
+        ReplicatedState state =
+                parseState(message.toBuilder().clearRolloutsIndex().build());
+        return message.getRolloutsIndex() == index
+                ? state
+                : state.replaceRollouts(state.rollouts.retainEndedRollouts(true));
+    }
+
+    /** Returns the content of the snapshot file of the log entry {@code index}. */
+    public ControllerState createSnapshot(long index) {
+        return message.toBuilder().setRolloutsIndex(index).build();
+    }
+
     /** Creates the state of a new cluster, at revision 1 and without models. */
     public static ControllerState createInitial(String clusterId, HistoryEntry entry) {
         return ControllerState.newBuilder()

@@ -5,12 +5,13 @@ import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Derives the {@link RolloutRecord} of a model that has none: a new one, or one of stored data without records. */
+/** Derives the {@link RolloutRecord} of a model that has no current one: a new model, or one of restored or old stored data. */
 public final class InitialRecord {
     private InitialRecord() {}
 
@@ -65,6 +66,35 @@ public final class InitialRecord {
                     .setStage(Stage.UNCHECKED);
         }
         return RolloutRecords.applyPolicy(record.build(), policy, false);
+    }
+
+    /** Returns {@code outdated}, corrected where the replicas show later progress. The parameters are those of {@link #createRecord}. */
+    public static RolloutRecord correctRecord(
+            RolloutRecord outdated,
+            ModelPolicy policy,
+            Map<ReplicaVersion, Integer> readyCounts,
+            int canaryCount,
+            DigestHistory history) {
+        RolloutRecord.Builder record = outdated.toBuilder().clearPossiblyOutdated();
+        ReplicaVersion active = outdated.getActive().getVersion();
+        List<ReplicaVersion> ready = readyCounts.keySet().stream()
+                .filter(version -> readyCounts.getOrDefault(version, 0) > 0)
+                .toList();
+        List<ReplicaVersion> expected =
+                outdated.hasFallback() ? List.of(outdated.getFallback()) : RolloutRecords.listServing(outdated);
+        boolean replaced = ready.equals(List.of(active));
+        if (!ready.isEmpty() && !replaced && Collections.disjoint(ready, expected)) {
+            record = createRecord(policy, readyCounts, canaryCount, history).toBuilder();
+            record.getActiveBuilder().setResultRequired(outdated.getActive().getResultRequired());
+        } else if (RolloutRecords.isOnTrial(outdated)
+                && (replaced || readyCounts.getOrDefault(active, 0) > canaryCount)) {
+            // It keeps its fallback, and so can still halt.
+            record.getActiveBuilder()
+                    .setStage(Stage.ROLLING)
+                    .setTrialSkipped(true)
+                    .setResultRequired(outdated.getActive().getResultRequired() && !replaced);
+        }
+        return record.build();
     }
 
     /** Returns the approved versions that were active before the active one, the oldest first. */

@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.HistoryEntry;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
+import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -45,13 +46,45 @@ public final class RolloutLedger {
     public RolloutLedger applyCommand(StateCommand command, List<HistoryEntry> nextHistory) {
         Map<String, RolloutRecord> records = new LinkedHashMap<>(recordsByModel);
         command.getPolicyUpdate().getRemovedModelsList().forEach(records::remove);
+        // A leader of an earlier release runs rollouts without recording them.
+        boolean untracked = command.getTerm() != 0 && !command.getTracksRollouts();
         for (ModelPolicy model : command.getPolicyUpdate().getPolicy().getModelsList()) {
             records.computeIfPresent(
                     model.getName(),
-                    (name, record) -> RolloutRecords.applyPolicy(record, model, isUndo(command.getHistory(), name)));
+                    (name, record) -> untracked && !RolloutRecords.matchesPolicy(record, model)
+                            ? null
+                            : RolloutRecords.applyPolicy(record, model, isUndo(command.getHistory(), name)));
         }
         command.getRolloutsList().forEach(record -> records.put(record.getModel(), record));
-        return new RolloutLedger(records, nextHistory);
+        RolloutLedger next = new RolloutLedger(records, nextHistory);
+        return untracked ? next.retainEndedRollouts(true) : next;
+    }
+
+    /**
+     * Returns what remains if progress may be missing. A rollout progresses without a revision, so only the records of ended
+     * ones stay, and the leader derives the others again.
+     *
+     * @param changesMissed later revisions may have undone and repeated a rollout
+     */
+    public RolloutLedger retainEndedRollouts(boolean changesMissed) {
+        Map<String, RolloutRecord> records = new LinkedHashMap<>();
+        for (RolloutRecord record : listRecords()) {
+            Stage stage = record.getActive().getStage();
+            if (stage == Stage.COMPLETE || stage == Stage.HALTED || record.getPossiblyOutdated()) {
+                records.put(record.getModel(), changesMissed ? markOutdated(record) : record);
+            }
+        }
+        return new RolloutLedger(records, history);
+    }
+
+    /** A halt becomes a trial that needs a result. */
+    private static RolloutRecord markOutdated(RolloutRecord record) {
+        RolloutRecord.Builder next = record.toBuilder().setPossiblyOutdated(true);
+        if (record.getActive().getStage() == Stage.HALTED) {
+            next.setActive(RolloutRecords.createProgress(record.getActive().getVersion(), Stage.UNCHECKED).toBuilder()
+                    .setResultRequired(true));
+        }
+        return next.build();
     }
 
     /** Returns the command for the first {@code proposals} that are not void under {@code policy}, or null if all are. */

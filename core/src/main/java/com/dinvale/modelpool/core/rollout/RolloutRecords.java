@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.rollout;
 
 import com.dinvale.modelpool.api.pool.ModelSchema;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
+import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.ProvenVersion;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -9,6 +10,7 @@ import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class RolloutRecords {
     /** The version of a model that has nothing to load. */
     public static final ReplicaVersion NO_VERSION = ReplicaVersion.getDefaultInstance();
+
+    /** Of two routings of a model, the greater one applies. */
+    public static final Comparator<ModelRouting> ROUTING_ORDER = Comparator.comparingLong(
+                    ModelRouting::getPolicyRevision)
+            .thenComparingLong(ModelRouting::getTerm)
+            .thenComparingLong(ModelRouting::getSequence);
 
     private static final int MAX_FAILED_VERSIONS = 8;
 
@@ -62,6 +70,11 @@ public final class RolloutRecords {
         return digest.equals(version.getDigest())
                 && (runtime.isEmpty() || runtime.equals(version.getRuntime()))
                 && (memoryBytes == 0 || memoryBytes == version.getMemoryBytes());
+    }
+
+    /** Returns whether any version but the active one may be in service. */
+    public static boolean hasVersionChoice(ModelPolicy policy) {
+        return policy.getApprovedCount() > 1 || policy.hasPreviousVersion();
     }
 
     /** Returns whether the active version has yet to pass its trial beside the fallback. */

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,13 @@ public final class Router<P> {
             if (route != null) {
                 route.applyRouting(routing);
             }
+        }
+        if (routings.getRoutingsRequested()) {
+            DemandReport.Builder report = DemandReport.newBuilder();
+            routes.values().stream()
+                    .flatMap(route -> Stream.ofNullable(route.model.getRoles().routing()))
+                    .forEach(report::addRoutings);
+            shared.host().reportDemand(report.build());
         }
         if (routings.getLinkedWorkersRequested()) {
             DemandReport.Builder report = DemandReport.newBuilder();

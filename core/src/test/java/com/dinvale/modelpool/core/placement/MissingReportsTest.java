@@ -6,6 +6,7 @@ import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.WorkerReport;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,5 +140,29 @@ class MissingReportsTest {
         pool.advanceSeconds(seconds);
 
         assertThat(pool.loadCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "45, 3"})
+    void drainWhileNoGatewayReportsReplacesEachReplicaFirst(double rate, int expectedCount) {
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 1000, 1));
+        pool.updatePolicy(policy -> policy.addGatewaysBuilder().setId("gateway-0"));
+        pool.addModels(
+                pool.createModel("busy", Priority.STANDARD, 100, 100, 0, 0).setStandbyReplicas(1));
+        pool.ratesByModel.put("busy", rate);
+        pool.advanceSeconds(15);
+        pool.demandReported = false;
+        pool.advanceSeconds(30);
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 1000, 1));
+        pool.advanceSeconds(0.1);
+        List<SimulatedWorker> holders = pool.listHolders("busy");
+
+        pool.updatePolicy(policy -> holders.forEach(worker -> policy.addCordonedWorkers(worker.id)));
+
+        for (int step = 0; step < 100; step++) {
+            pool.advanceSeconds(0.1);
+            assertThat(pool.listReady("busy").size()).isGreaterThanOrEqualTo(expectedCount);
+        }
+        assertThat(pool.listHolders("busy")).doesNotContainAnyElementsOf(holders);
     }
 }

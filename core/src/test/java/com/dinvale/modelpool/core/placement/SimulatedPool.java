@@ -301,10 +301,13 @@ final class SimulatedPool {
     }
 
     void updatePolicy(String summary, Consumer<Policy.Builder> change) {
+        updatePolicy(StateCommand.newBuilder(), summary, change);
+    }
+
+    void updatePolicy(StateCommand.Builder command, String summary, Consumer<Policy.Builder> change) {
         Policy.Builder next = policy.getPolicy().toBuilder().setRevision(policy.getRevision() + 1);
         change.accept(next);
-        state = state.applyCommand(StateCommand.newBuilder()
-                .setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
+        state = state.applyCommand(command.setPolicyUpdate(new PolicySnapshot(next.build()).createUpdate(policy))
                 .setHistory(HistoryEntry.newBuilder()
                         .setSummary(summary)
                         .addAllChanges(

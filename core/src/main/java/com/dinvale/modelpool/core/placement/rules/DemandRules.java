@@ -21,19 +21,23 @@ import com.dinvale.modelpool.core.placement.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** Matches elastic replicas to demand: out at once, in slowly. It also replaces unpinned replicas that must go. */
 public final class DemandRules {
-    /** In the order in which they apply. They precede the estimate of the supply. */
-    public static final List<Rule> REPLACEMENT_RULES = List.of(
-            DemandRules::loadCanary,
-            DemandRules::evictExcess,
-            DemandRules::retireObsolete,
-            DemandRules::loadForCutOffGateway);
-
     private DemandRules() {}
+
+    /** Returns the rules that precede the estimate of the supply, in order. {@code demandUnknown} is as in {@link #scaleIn}. */
+    public static List<Rule> listReplacementRules(boolean demandUnknown) {
+        return List.of(
+                DemandRules::loadCanary,
+                DemandRules::evictExcess,
+                (state, model) -> retireObsolete(state, model, demandUnknown),
+                (state, model) -> demandUnknown ? replaceRetiring(state, model) : List.of(),
+                DemandRules::loadForCutOffGateway);
+    }
 
     /** Returns whether the model lacks slots, and may search for more replicas now. */
     public static boolean canGrow(ModelState model, long nowNanos) {
@@ -165,6 +169,30 @@ public final class DemandRules {
         return List.of();
     }
 
+    /** Loads one successor for each retiring replica, because the reported demand may ask for fewer than are in use. */
+    private static List<Action> replaceRetiring(ClusterState state, ModelState model) {
+        long nowNanos = state.getNanos();
+        LongSummaryStatistics retiring =
+                state.selectReplicas(model, replica -> replica.isRetiring() && !replica.isPinned()).stream()
+                        .mapToLong(replica -> nowNanos - replica.getRetiringSinceNanos())
+                        .summaryStatistics();
+        if (retiring.getCount() == 0 || !model.hasTarget()) {
+            return List.of();
+        }
+        List<Replica> retained = state.selectReplicas(model, replica -> !replica.isRetiring() && !replica.isOnTrial());
+        long successorCount = retained.stream()
+                .filter(replica -> nowNanos - replica.getCreatedNanos() <= retiring.getMax())
+                .count();
+        int count = (int) Math.min(retiring.getCount() - successorCount, model.getMaxReplicas() - retained.size());
+        if (count <= 0) {
+            return List.of();
+        }
+        WorkerSearch search =
+                new WorkerSearch(state, new ReplicaRequest(model, ReplicaClass.ELASTIC, 0, Purpose.DEMAND), count);
+        search.placeReplicas(new Shortfall(count, 0), count);
+        return search.getActions();
+    }
+
     private static List<Action> evictExcess(ClusterState state, ModelState model) {
         if (state.getReplicas(model).size() <= model.getMaxReplicas()
                 || model.getRollout().isOnTrial()) {
@@ -185,7 +213,7 @@ public final class DemandRules {
     }
 
     /** Replaces unpinned replicas that are outdated or on a worker that they must leave. */
-    private static List<Action> retireObsolete(ClusterState state, ModelState model) {
+    private static List<Action> retireObsolete(ClusterState state, ModelState model, boolean demandUnknown) {
         Rollout.Phase phase = model.getRollout().getPhase();
         List<Replica> obsolete = state.selectReplicas(
                 model,
@@ -214,13 +242,20 @@ public final class DemandRules {
                         && !replica.isOnTrial()
                         && !state.mustMigrate(replica)
                         && !(halted && replica.isOutdated()));
+        boolean currentServes = demandUnknown
+                && replicas.stream()
+                        .anyMatch(replica -> replica.isServing()
+                                && replica.isInService()
+                                && !state.mustMigrate(replica)
+                                && !obsolete.contains(replica));
         // By then, every replica that a successor could displace has had its minimum residency.
         boolean lacksCapacity = model.getPendingCause(Purpose.DEMAND) == PendingCause.NO_CAPACITY
                 && model.getPendingNanos(Purpose.DEMAND, nowNanos) > PlacementThresholds.RESIDENCY.minResidencyNanos();
         List<Action> actions = new ArrayList<>();
         for (Replica replica : obsolete) {
             boolean unneeded = !replica.isReady()
-                    || model.getSlots().getBusySlots() == 0
+                    || (model.getSlots().getBusySlots() == 0
+                            && (!demandUnknown || (replica.isStandby() && currentServes)))
                     || (halted && otherServes && replica.isOutdated());
             // Without a successor, the last replica of a busy model stays, unless it holds the memory that its
             // successor needs, or a drain would never end.

@@ -238,7 +238,7 @@ public final class ModelState {
     /** Returns the routing for workers to relay; null if the policy leaves no choice of version. */
     @Nullable
     ModelRouting findRelayedRouting() {
-        return policy.getApprovedCount() > 1 || policy.hasPreviousVersion() ? history.findRouting() : null;
+        return RolloutRecords.hasVersionChoice(policy) ? history.findRouting() : null;
     }
 
     void setPolicy(ModelPolicy next, RolloutRecord record) {

@@ -7,16 +7,20 @@ import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.VersionProgress.Stage;
+import com.dinvale.modelpool.core.rollout.DigestHistory;
 import com.dinvale.modelpool.core.rollout.InitialRecord;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
 import com.dinvale.modelpool.core.rollout.RolloutProposal;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes each rollout's next record from the model's replicas, and derives the gateways' routing from the current one. */
 public final class RolloutTracker {
@@ -29,6 +33,9 @@ public final class RolloutTracker {
     private final long term;
     private final Map<String, RolloutProposal> proposals = new LinkedHashMap<>();
     private final Map<String, ModelRouting> changedRoutings = new LinkedHashMap<>();
+    /** The newest routings of earlier leaders, for the models without a current record. */
+    private final Map<String, ModelRouting> inheritedRoutings = new HashMap<>();
+
     private RolloutLedger ledger = RolloutLedger.EMPTY;
     private final Map<String, Long> messageNanosByGateway = new HashMap<>();
     private boolean unreported;
@@ -44,6 +51,26 @@ public final class RolloutTracker {
     /** Receives every message of a gateway, heartbeats included. */
     public void recordGatewayMessage(String gatewayId) {
         messageNanosByGateway.put(gatewayId, state.getNanos());
+    }
+
+    /** Receives the routings that a gateway applies. */
+    public void recordRoutings(List<ModelRouting> routings) {
+        routings.stream()
+                .filter(routing -> lacksCurrentRecord(routing.getModel()))
+                .forEach(routing -> inheritedRoutings.merge(
+                        routing.getModel(), routing, BinaryOperator.maxBy(RolloutRecords.ROUTING_ORDER)));
+    }
+
+    /** Returns whether a model has a choice of versions, and no record that is known to be current. */
+    public boolean needsGatewayRoutings() {
+        return state.getModels().stream()
+                .anyMatch(model ->
+                        RolloutRecords.hasVersionChoice(model.getPolicy()) && lacksCurrentRecord(model.getName()));
+    }
+
+    private boolean lacksCurrentRecord(String modelName) {
+        RolloutRecord record = ledger.findRecord(modelName);
+        return record == null || record.getPossiblyOutdated();
     }
 
     /** Finds out, once in each round, whether a gateway may be serving without reporting to this leader. */
@@ -67,6 +94,7 @@ public final class RolloutTracker {
     public void applyLedger(RolloutLedger next) {
         RolloutLedger previous = ledger;
         ledger = next;
+        inheritedRoutings.keySet().removeIf(name -> state.findModel(name) == null || !lacksCurrentRecord(name));
         for (RolloutRecord record : next.listRecords()) {
             ModelState model = state.findModel(record.getModel());
             if (model != null && !record.equals(previous.findRecord(record.getModel()))) {
@@ -82,7 +110,9 @@ public final class RolloutTracker {
                     changed.markChanged(state.getNanos());
                     logPhase(changed);
                 });
-        publishRouting(model);
+        if (!record.getPossiblyOutdated()) {
+            publishRouting(model);
+        }
     }
 
     /** Returns the proposals since the previous call. One that is not committed is made again. */
@@ -108,19 +138,19 @@ public final class RolloutTracker {
 
     public void updateRollout(ModelState model) {
         Rollout rollout = model.getRollout();
-        if (proposeProvenVersions(model) || rollout.getPhase() == Rollout.Phase.COMPLETE) {
+        if (!lacksCurrentRecord(model.getName())
+                && (proposeProvenVersions(model) || rollout.getPhase() == Rollout.Phase.COMPLETE)) {
             return;
         }
         ModelState parent = Objects.requireNonNull(state.findModel(model.getName()));
         ModelPolicy policy = parent.getPolicy();
         Rollout.Observation replicas = observeReplicas(model, parent);
         RolloutRecord committed = ledger.findRecord(model.getName());
-        if (committed == null) {
-            RolloutRecord initial = InitialRecord.createRecord(
-                    policy, replicas.readyCounts(), model.getCanaryCount(), ledger.parseHistory(policy));
+        if (lacksCurrentRecord(model.getName())) {
+            RolloutRecord initial = deriveRecord(parent, committed, replicas);
             // Only the workers can show that a rollout of an earlier release has completed.
             if (model.isHeldCanary()
-                    || (initial.hasFallback()
+                    || ((initial.hasFallback() || committed != null)
                             && state.getOccupancies().stream()
                                     .noneMatch(
                                             occupancy -> occupancy.getWorker().isAssignable()))) {
@@ -135,6 +165,33 @@ public final class RolloutTracker {
             proposals.put(model.getName(), new RolloutProposal(policy, committed, next));
         }
         logPhase(model);
+    }
+
+    /** A version that served under the last routing of this rollout counts as having a ready replica. */
+    private RolloutRecord deriveRecord(
+            ModelState model, @Nullable RolloutRecord outdated, Rollout.Observation replicas) {
+        ModelPolicy policy = model.getPolicy();
+        ReplicaVersion active = model.getRollout().getVersion();
+        Map<ReplicaVersion, Integer> readyCounts = new LinkedHashMap<>(replicas.readyCounts());
+        ModelRouting routing = inheritedRoutings.getOrDefault(model.getName(), ModelRouting.getDefaultInstance());
+        boolean stopped = !routing.getStoppedDigest().isEmpty()
+                && routing.getStoppedDigest().equals(active.getDigest());
+        if (stopped
+                || routing.getCandidate().equals(active)
+                || routing.getServingList().contains(active)) {
+            routing.getServingList().stream()
+                    .filter(version -> model.findArtifact(version.getDigest()) != null)
+                    .forEach(version -> readyCounts.merge(version, 1, Math::max));
+        }
+        DigestHistory history = ledger.parseHistory(policy);
+        RolloutRecord.Builder record = (outdated == null
+                        ? InitialRecord.createRecord(policy, readyCounts, model.getCanaryCount(), history)
+                        : InitialRecord.correctRecord(outdated, policy, readyCounts, model.getCanaryCount(), history))
+                .toBuilder();
+        if (stopped && record.hasFallback()) {
+            record.getActiveBuilder().setResultRequired(true);
+        }
+        return record.build();
     }
 
     /** Returns whether a change of the proven versions has been proposed. The stage waits for that. */

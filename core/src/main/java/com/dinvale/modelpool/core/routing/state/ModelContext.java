@@ -5,16 +5,11 @@ import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHO
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.ModelRouting;
 import com.dinvale.modelpool.api.proto.Priority;
-import java.util.Comparator;
+import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.function.IntSupplier;
 
 /** One model's policy and measurements at one gateway, and the timeouts that follow from them. */
 public final class ModelContext {
-    private static final Comparator<ModelRouting> ROUTING_ORDER = Comparator.comparingLong(
-                    ModelRouting::getPolicyRevision)
-            .thenComparingLong(ModelRouting::getTerm)
-            .thenComparingLong(ModelRouting::getSequence);
-
     public final RoutingContext gateway;
     public final String name;
 
@@ -58,7 +53,7 @@ public final class ModelContext {
     /** Returns false, and has no effect, unless {@code next} is newer than the routing so far. */
     public boolean applyRouting(ModelRouting next) {
         ModelRouting known = roles.routing();
-        boolean newer = known == null || ROUTING_ORDER.compare(next, known) > 0;
+        boolean newer = known == null || RolloutRecords.ROUTING_ORDER.compare(next, known) > 0;
         roles = newer ? new VersionRoles(policy, next) : roles;
         return newer;
     }
