@@ -11,6 +11,4 @@
 
 **Test:** `SlowReplicaTest.suddenlySlowProcessorsLoseNoRequest` is expected to fail.
 
-**On real processes** the loss is larger, and its cause is not established. At e36e6f6, 2 of 20 workers shared their CPU with two or three busy processes, in a pool on
-eight CPUs with 100 receipts/s. Four phases of 14 s missed 0.14, 1.99, 2.14 and 2.99% of the receipts, and two without busy processes none. In the three bad phases,
-the fourth second missed 23 to 35%. No test shows that second.
+The larger loss on real processes, up to a third of one second's requests, had another cause: bug-hedges-overload-shared-processors.md.

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One rule decides on a hedge. Once the result is due, the worker is asked repeatedly for the attempt's progress.
  * The attempt is overdue when an answer does not come, or when it has lost more time than it has computed. A request that
- * is slow by itself keeps receiving CPU time, so it stays on one slot. journal/hedging.md has the measurements.
+ * is slow by itself keeps receiving CPU time, so it stays on one slot. So does one whose peers all lack CPU time
+ * too, because a hedge would take more of it. journal/hedging.md has the measurements.
  */
 final class Attempt<P> {
     final Replica replica;
@@ -131,7 +132,7 @@ final class Attempt<P> {
         if (getTransferNanos() > 0 && remainingNanos > 0) {
             setTimeout(remainingNanos, this::onStartOverdue);
         } else {
-            onSilence();
+            onReplyOverdue();
         }
     }
 
@@ -178,7 +179,7 @@ final class Attempt<P> {
         long marginNanos = Math.min(
                 replica.health.peers.serviceTime.getExcessNanos() + computedNanos,
                 model.getPolicy().getDeadlineNanos() / THRESHOLDS.probeMarginDivisor());
-        setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onSilence);
+        setTimeout(model.getReplyTimeoutNanos() + marginNanos, this::onReplyOverdue);
     }
 
     /** {@code progress} is null if the worker does not hold the attempt. */
@@ -203,6 +204,10 @@ final class Attempt<P> {
             initialTransferNanos = session.getTransferNanos(id);
         }
         boolean stalled = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
+        if (progress != null && progress.getRunNanos() > peers.getLateNanos()) {
+            reportExecution(progress.getRunNanos(), progress.getCpuNanos());
+        }
+        stalled &= progress == null || !arePeersStalled();
         if (progress != null && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {
             recordPace(stalled ? Pace.STALLED : peers.classifyPace(progress.getRunNanos(), progress.getCpuNanos()));
         }
@@ -221,6 +226,25 @@ final class Attempt<P> {
         }
     }
 
+    private boolean arePeersStalled() {
+        return replica.health.peers.arePeersStalled(replica.workerId, model.gateway.scheduler.getNanos());
+    }
+
+    private void reportExecution(long runNanos, long cpuNanos) {
+        DigestProfile peers = replica.health.peers;
+        peers.recordReport(
+                replica.workerId, peers.classifyPace(runNanos, cpuNanos), model.gateway.scheduler.getNanos());
+    }
+
+    /** Where the executions lack CPU time, so do the replies. */
+    private void onReplyOverdue() {
+        if (arePeersStalled()) {
+            setTimeout(replica.health.peers.serviceTime.getMeanNanos() / 2, this::onSilence);
+        } else {
+            onSilence();
+        }
+    }
+
     private void onSilence() {
         recordPace(Pace.STALLED);
         replica.health.markSuspect();
@@ -234,7 +258,7 @@ final class Attempt<P> {
     }
 
     private void recordPace(Pace pace) {
-        if (!paceRecorded) {
+        if (!paceRecorded && !(pace == Pace.STALLED && arePeersStalled())) {
             paceRecorded = true;
             replica.health.recordPace(pace);
         }
@@ -280,6 +304,7 @@ final class Attempt<P> {
             long serviceNanos = completed.getServiceNanos();
             recordPace(replica.health.peers.classifyPace(
                     serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
+            reportExecution(serviceNanos, completed.getCpuNanos());
             replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
             if (!unproven || route.replicas.isServing(replica)) {
                 model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));

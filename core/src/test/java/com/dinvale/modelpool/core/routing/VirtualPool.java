@@ -417,6 +417,10 @@ final class VirtualPool {
         /** The part of a request's time on a slot that it receives as CPU time. */
         double cpuShare = 1;
 
+        /** Null if each slot has a processor of its own. */
+        @Nullable
+        SharedProcessors processors;
+
         private final List<Request> heldInputs = new ArrayList<>();
         private Consumer<ReplicaCrash.Builder> restart = _ -> {};
         private BitSet exclusiveSlots = new BitSet();
@@ -447,14 +451,16 @@ final class VirtualPool {
             Completed.Status outcome = status;
             boolean succeeds = outcome == Completed.Status.OK;
             long nanos = input.serviceNanos > 0 ? input.serviceNanos : serviceNanos.getAsLong();
-            TimedExecution timed =
-                    new TimedExecution(clock, slotIndex, succeeds ? (long) (slowdown * nanos) : 100_000, () -> {
-                        if (!input.crashes) {
-                            heldInputs.remove(input);
-                            sendReply(() ->
-                                    completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null));
-                        }
-                    });
+            long requiredNanos = succeeds ? (long) (slowdown * nanos) : 100_000;
+            Runnable onEnd = () -> {
+                if (!input.crashes) {
+                    heldInputs.remove(input);
+                    sendReply(() -> completion.complete(outcome, succeeds ? "" : "injected", succeeds ? input : null));
+                }
+            };
+            Execution timed = processors == null
+                    ? new TimedExecution(clock, slotIndex, requiredNanos, onEnd)
+                    : processors.startExecution(requiredNanos, onEnd);
             return new Execution() {
                 @Override
                 public void suspend() {

@@ -3,12 +3,22 @@ package com.dinvale.modelpool.core.routing.health;
 import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 
 import com.dinvale.modelpool.core.routing.state.DurationEstimator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** The service and CPU times of all replicas of one digest, which are each other's peers. */
 public final class DigestProfile {
+    /** One stalled peer may be a second slow worker. */
+    private static final int MIN_STALLED_PEERS = 2;
+
     public final DurationEstimator serviceTime = new DurationEstimator();
     private final DurationEstimator cpuTime = new DurationEstimator();
     private double lateRate;
+
+    /** The last few workers that reported a stalled execution since {@link #timelyNanos}, and when they did. */
+    private final SequencedMap<String, Long> stallNanosByWorker = new LinkedHashMap<>();
+
+    private long timelyNanos;
 
     public void recordExecution(long serviceNanos, long cpuNanos) {
         serviceTime.addSample(serviceNanos);
@@ -36,6 +46,33 @@ public final class DigestProfile {
         return (double) elapsedNanos > THRESHOLDS.lateFactor() * (double) convertToServiceNanos(cpuNanos)
                 ? Pace.STALLED
                 : Pace.LATE;
+    }
+
+    /** Records the pace of an execution on {@code workerId} that has ended or is late. */
+    public void recordReport(String workerId, Pace pace, long nowNanos) {
+        if (pace == Pace.TIMELY) {
+            timelyNanos = nowNanos;
+            stallNanosByWorker.clear();
+        } else if (pace == Pace.STALLED) {
+            stallNanosByWorker.putLast(workerId, nowNanos);
+            if (stallNanosByWorker.size() > MIN_STALLED_PEERS + 1) {
+                stallNanosByWorker.pollFirstEntry();
+            }
+        }
+    }
+
+    /**
+     * Whether the workers other than {@code workerId} lack CPU time now: several have just said so, and none has had a timely
+     * result. Replicas that share processors slow down within one service time, which the means cannot follow.
+     */
+    public boolean arePeersStalled(String workerId, long nowNanos) {
+        return stallNanosByWorker.size() >= MIN_STALLED_PEERS
+                && nowNanos - timelyNanos > serviceTime.getMeanNanos() / 2
+                && stallNanosByWorker.entrySet().stream()
+                                .filter(stall -> !stall.getKey().equals(workerId)
+                                        && nowNanos - stall.getValue() < 2 * getLateNanos())
+                                .count()
+                        >= MIN_STALLED_PEERS;
     }
 
     /**

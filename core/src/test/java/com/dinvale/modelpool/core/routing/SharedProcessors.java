@@ -1,0 +1,78 @@
+package com.dinvale.modelpool.core.routing;
+
+import com.dinvale.modelpool.api.Scheduler;
+import com.dinvale.modelpool.core.slots.ReplicaExecutor.Execution;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The processors of one host, which the running executions of its workers share equally. */
+final class SharedProcessors {
+    private static final long TICK_NANOS = 500_000;
+
+    double processorCount;
+
+    private final Set<Task> runningTasks = new LinkedHashSet<>();
+
+    SharedProcessors(Scheduler clock, double processorCount) {
+        this.processorCount = processorCount;
+        clock.scheduleRepeating(TICK_NANOS, this::runTasks);
+    }
+
+    Execution startExecution(long requiredNanos, Runnable onEnd) {
+        Task task = new Task(requiredNanos, onEnd);
+        runningTasks.add(task);
+        return task;
+    }
+
+    /** Returns the running executions per processor. */
+    double getLoad() {
+        return runningTasks.size() / processorCount;
+    }
+
+    private void runTasks() {
+        long sliceNanos = (long) (TICK_NANOS / Math.max(1, getLoad()));
+        for (Task task : List.copyOf(runningTasks)) {
+            task.cpuNanos += sliceNanos;
+            if (task.cpuNanos >= task.requiredNanos && runningTasks.remove(task)) {
+                task.ended = true;
+                task.onEnd.run();
+            }
+        }
+    }
+
+    private final class Task implements Execution {
+        final Runnable onEnd;
+        long requiredNanos;
+        long cpuNanos;
+        boolean ended;
+
+        Task(long requiredNanos, Runnable onEnd) {
+            this.requiredNanos = requiredNanos;
+            this.onEnd = onEnd;
+        }
+
+        @Override
+        public void suspend() {
+            runningTasks.remove(this);
+        }
+
+        @Override
+        public void resume(int slotIndex) {
+            if (!ended) {
+                runningTasks.add(this);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            requiredNanos = 0;
+            resume(0);
+        }
+
+        @Override
+        public long getCpuNanos() {
+            return cpuNanos;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package com.dinvale.modelpool.core.routing;
+
+import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
+import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dinvale.modelpool.api.proto.Priority;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A critical model of 30 ms on workers that share their hosts' processors. */
+class SharedProcessorsTest {
+    private final VirtualPool pool = new VirtualPool(2, true, 1);
+
+    @BeforeEach
+    void addModel() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+    }
+
+    private SharedProcessors addHost(int workerCount, int processorCount) {
+        SharedProcessors processors = new SharedProcessors(pool.clock, processorCount);
+        for (int index = 0; index < workerCount; index++) {
+            pool.addWorker(2).addReplica("model", 1, 0, () -> 30 * MILLISECOND).processors = processors;
+        }
+        pool.clock.advanceBy(MILLISECOND);
+        return processors;
+    }
+
+    @Test
+    void hedgesDoNotOverloadProcessorsThatAllReplicasShare() {
+        addHost(20, 5);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 120, 1, 0, 1);
+        pool.clock.advanceBy(121 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(0, 120)).isEqualTo(1);
+    }
+
+    @Test
+    void repliesThatWaitForAProcessorCauseNoOverload() {
+        SharedProcessors processors = addHost(20, 5);
+        pool.oneWayNanos = () -> 150_000
+                + (long) (processors.getLoad() > 1 ? 2e6 * processors.getLoad() * pool.random.nextExponential() : 0);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 110, 1, 0, 1);
+        pool.clock.advanceBy(301 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(0, 300)).isGreaterThan(0.9997);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 30", "4, 100", "40, 1000"})
+    void requestsLeaveOneOfTwoHostsThatLosesItsProcessors(int workerCount, int rate) {
+        addHost(workerCount, 2 * workerCount);
+        SharedProcessors starved = addHost(workerCount, 2 * workerCount);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", rate, 1, 0, 1);
+        for (int round = 0; round < 10; round++) {
+            pool.clock.advanceBy(18 * SECOND);
+            starved.processorCount = 0.02 * workerCount;
+            pool.clock.advanceBy(SECOND);
+            starved.processorCount = 2 * workerCount;
+            pool.clock.advanceBy(SECOND);
+        }
+
+        assertThat(traffic.getSuccessRatio(0, 199)).isGreaterThan(0.9999);
+    }
+
+    @Test
+    void requestsLeaveAPausedWorkerWhileTheOthersAreShortOfProcessors() {
+        addHost(20, 5);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 110, 1, 0, 1);
+        for (int round = 0; round < 242; round++) {
+            VirtualPool.Worker worker = pool.workers.get(round % pool.workers.size());
+            worker.setPaused(true);
+            pool.clock.advanceBy(SECOND / 2);
+            worker.setPaused(false);
+        }
+
+        assertThat(traffic.getSuccessRatio(0, 120)).isGreaterThan(0.999);
+    }
+}
