@@ -17,7 +17,9 @@ quarantine a frequent input.
   is merely stalled: no result and no progress. That one needs the hedge to meet its deadline; this one needs none. The worker reads the exit status
   from `/proc` at each probe, which shortens that time, but a process that waits for a CPU between its fault and its exit still outlasts it. So on busy
   CPUs one input sometimes crashes more: 2 or 3 of four replicas in 4 of 10 trials, against 1 in all 10 with `--hedging false`.
-  On saturated CPUs, a black-box test lost all four in 2 of 7 trials. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
+  On saturated CPUs, a black-box test lost all four in 2 of 7 trials. The argument covers only the first hedge, so a request is now not repeated once
+  two replicas, and half of all, have accepted it and answered no probe since (`inputWhoseCrashesAreReportedLateKillsAtMostHalfOfTheReplicas`). An attempt
+  without a start notice does not count, because its worker may be paused. `inputThatIsHedgedBeforeItsCrashKillsOneReplica` is expected to fail.
 - A fatal signal that the input has not caused, such as a sporadic `SIGSEGV`, quarantines that input for a minute. Only a second execution can
   distinguish it from one that the input causes, and that execution then crashes a second replica. The caller gets `MODEL_FAILED` with the fallback.
 

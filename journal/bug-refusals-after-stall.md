@@ -7,9 +7,11 @@
 **Cause:** An estimate above the deadline was measured again only 1 s after its last sample.
 
 **Fix:** Such an estimate is measured again as soon as no attempt is running, at most once a second. A sample is also
-limited by the estimate at its dispatch, so the attempts of one stall no longer raise the limit for each other. **Open:** a model
-whose doubled service time exceeds its deadline is refused during the measurement. The planner also takes the backlog of a long stall for a surge; that was not tried, and
-has no test. Pausing the virtual worker did not show the bug, so the test alters the reported times.
+limited by the estimate at its dispatch, so the attempts of one stall no longer raise the limit for each other.
 
-**Test:** `AdmissionTest.serviceTimeThatAStallRaisedAboveTheDeadlineIsMeasuredAgainAtOnce` and
-`stallCausesNoRefusalAfterItHasEnded`.
+That still refused a model whose doubled service time exceeds its deadline: 3.8% of two seconds' requests, at 120 of 180 ms. A running worker stops an attempt at its
+deadline, so a result that reports a longer time can only have measured a stall. It is no longer a sample, for the gateway or the planner. The planner still takes the
+requests that piled up during a long stall for a surge, and loads replicas into spare room for it. Pausing the virtual worker did not show the bug, so the test alters the reported times.
+
+**Test:** `AdmissionTest.serviceTimeThatAStallRaisedAboveTheDeadlineIsMeasuredAgainAtOnce`,
+`stallCausesNoRefusalAfterItHasEnded` and `stallCausesNoRefusalOfAModelThatNeedsMostOfItsDeadline`.

@@ -54,6 +54,12 @@ final class Attempt<P> {
     /** Whether the call no longer waits for this attempt. It may still deliver the result. */
     private boolean overdue;
 
+    /** Whether the worker has accepted the attempt, and the model process has not answered since then. */
+    private boolean unconfirmed;
+
+    /** Whether the attempt has less time than the mean execution. */
+    private boolean trial;
+
     private boolean cancelled;
     private boolean paceRecorded;
     private long stopNanos;
@@ -109,6 +115,7 @@ final class Attempt<P> {
         route.replicas.onAttemptSent(target, call.criteria, sentNanos);
         route.statistics.recordAttempt(AttemptEvent.SENT);
         stopNanos = deadlineNanos;
+        trial = model.getExecutionNanos() > deadlineNanos - sentNanos;
         if (unproven && route.hedging && route.replicas.hasAlternative(replica, call.criteria)) {
             // However well it computes, the version may be too slow for the deadline.
             unprovenTimer = model.gateway.scheduler.schedule((deadlineNanos - sentNanos) / 2, () -> {
@@ -157,8 +164,16 @@ final class Attempt<P> {
 
     private void onStarted(long waitNanos, long nowNanos) {
         model.gateway.roundTrip.addSample(nowNanos - sentNanos);
+        setUnconfirmed(true);
         overdue = overdue && call.hasOtherAttempt();
         awaitResult(waitNanos, nowNanos);
+    }
+
+    private void setUnconfirmed(boolean value) {
+        if (unconfirmed != value) {
+            unconfirmed = value;
+            call.addUnconfirmedCount(value ? 1 : -1);
+        }
     }
 
     private void awaitResult(long waitNanos, long nowNanos) {
@@ -184,6 +199,7 @@ final class Attempt<P> {
 
     /** {@code progress} is null if the worker does not hold the attempt. */
     private void onProgress(@Nullable Progress progress) {
+        setUnconfirmed(false);
         if (!isPending()) {
             return;
         }
@@ -265,6 +281,8 @@ final class Attempt<P> {
     }
 
     private void onRefused(Refused refused, long nowNanos) {
+        // The worker confirms a cancellation without the model process.
+        setUnconfirmed(unconfirmed && refused.getCause() == Refused.Cause.CANCELLED);
         boolean busy = refused.getCause() == Refused.Cause.BUSY;
         if (busy) {
             model.gateway.roundTrip.addSample(nowNanos - sentNanos);
@@ -299,14 +317,19 @@ final class Attempt<P> {
     }
 
     private void onCompleted(Completed completed, P outputs, long nowNanos) {
+        setUnconfirmed(unconfirmed && completed.getCrashed());
         endAttempt(new SlotReport(false, completed.getBacklog(), completed.getFreeInNanos()), nowNanos);
         if (completed.getStatus() == Completed.Status.OK) {
             long serviceNanos = completed.getServiceNanos();
             recordPace(replica.health.peers.classifyPace(
                     serviceNanos + completed.getPreemptedNanos(), completed.getCpuNanos()));
             reportExecution(serviceNanos, completed.getCpuNanos());
-            replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
-            if (!unproven || route.replicas.isServing(replica)) {
+            // A worker stops an attempt at its deadline, so a longer time measures a stall of the worker.
+            boolean measured = serviceNanos + completed.getPreemptedNanos() <= stopNanos - sentNanos;
+            if (measured) {
+                replica.health.peers.recordExecution(serviceNanos, completed.getCpuNanos());
+            }
+            if (measured && (!unproven || route.replicas.isServing(replica))) {
                 model.serviceTime.addSample(Math.min(serviceNanos, sampleLimitNanos));
                 route.statistics.recordServiceTime(serviceNanos);
                 model.preemptedTime.addSample(completed.getPreemptedNanos());
@@ -317,7 +340,7 @@ final class Attempt<P> {
             }
             model.gateway.roundTrip.addSample(
                     Math.max(0, nowNanos - sentNanos - completed.getQueueNanos() - serviceNanos));
-            call.queue.admission.recordMeasurement(nowNanos);
+            call.queue.admission.recordMeasurement(trial && measured, nowNanos);
         }
         if (completed.getStatus() == Completed.Status.OK || completed.getStatus() == Completed.Status.INVALID_INPUT) {
             call.onAttemptCompleted(this, completed, outputs);
@@ -330,6 +353,7 @@ final class Attempt<P> {
     }
 
     void onWorkerLost(long nowNanos) {
+        setUnconfirmed(false);
         endAttempt(SlotReport.NONE, nowNanos);
         call.onAttemptFailed(this, Reason.WORKER_LOST, "lost its link to " + replica.workerId);
     }

@@ -57,8 +57,15 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
 
     private int modelFailureCount;
     private int crashCount;
+
+    /** The replicas that have received the inputs and have not answered a probe since, so that the inputs may have crashed them. */
+    private int unconfirmedCount;
+
     private Reason timeoutReason = Reason.DEADLINE;
-    private boolean onlyOnCanary;
+
+    /** Whether the next repetition takes nothing from the retry budget. */
+    private boolean budgetExempt;
+
     private int attemptCount;
     private String workerId = "";
     private long gatewayQueueNanos;
@@ -183,7 +190,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (!failIfQuarantined() && inputs != null && remainingNanos > 0) {
             gatewayQueueNanos = criteria.getExecutionCount() == 1 ? nowNanos - submittedNanos : gatewayQueueNanos;
             attemptCount++;
-            onlyOnCanary = criteria.getExecutionCount() == 1
+            // A request that only a canary has had adds nothing to the load for which the serving versions are sized.
+            budgetExempt = criteria.getExecutionCount() == 1
                     && !route.replicas.isServing(target.replica())
                     && route.replicas.hasAlternative(target.replica(), criteria);
             workerId = target.replica().workerId;
@@ -267,6 +275,8 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         recordUnprovenFailure(!attempt.unproven);
         if (attempt.unproven && state != State.FINISHED) {
             failingVersion = attempt.replica.version;
+            // The repetition decides whether the failure counts against the version.
+            budgetExempt = true;
         } else {
             route.statistics.recordModelFailure(attempt.replica.version, false);
         }
@@ -291,6 +301,10 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         if (!(retryable && tryRepeat(AttemptEvent.RETRIED)) && attempts.stream().allMatch(Attempt::isCancelled)) {
             failWithFallback(reason, detail);
         }
+    }
+
+    void addUnconfirmedCount(int change) {
+        unconfirmedCount += change;
     }
 
     void onAttemptOverdue() {
@@ -339,13 +353,15 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
         long nowNanos = scheduler.getNanos();
         if (criteria.getExecutionCount() >= THRESHOLDS.maxExecutions()
                 || modelFailureCount >= THRESHOLDS.maxModelFailures()
+                || unconfirmedCount
+                        >= Math.max(
+                                THRESHOLDS.maxModelFailures(),
+                                (route.replicas.getRoutableCount() + route.replicas.getEjectedCount()) / 2)
                 || isQuarantined()
                 || getRemainingNanos(nowNanos) < model.serviceTime.getMeanNanos()) {
             return false;
         }
-        // A request that only a canary has had adds nothing to the load for which the serving versions are sized.
-        // The repetition of an unproven version's failure decides whether that counts against the version.
-        if (!onlyOnCanary && failingVersion == null && !route.retryBudget.tryWithdraw(nowNanos)) {
+        if (!budgetExempt && !route.retryBudget.tryWithdraw(nowNanos)) {
             route.statistics.recordAttempt(AttemptEvent.BUDGET_EXHAUSTED);
             return false;
         }

@@ -480,4 +480,47 @@ class AdmissionTest {
     void coldSurgeAtSeveralGatewaysIsRefusedInsteadOfTimingOut() {
         assertThat(countFallbacksOfColdSurge()).as("fallbacks of the surge").isLessThan(20);
     }
+
+    @Test
+    void stallCausesNoRefusalOfAModelThatNeedsMostOfItsDeadline() {
+        pool.addModel("model", Priority.CRITICAL, 180);
+        VirtualPool.Worker worker = pool.addWorker(128);
+        worker.addReplica("model", 128, 0, () -> 120 * MILLISECOND);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0);
+        pool.clock.advanceBy(2 * SECOND);
+        worker.links.getFirst().reportedStallNanos = 2 * SECOND;
+        pool.clock.advanceBy(120 * MILLISECOND);
+        worker.links.getFirst().reportedStallNanos = 0;
+        pool.clock.advanceBy(3 * SECOND);
+
+        assertThat(traffic.getSuccessRatio(2, 4)).isEqualTo(1);
+    }
+
+    /** Sends 50 requests/s with a timeout of 200 ms for 10 s, while another caller always has one of 1 s running. */
+    private List<Request> sendShortTimeoutsBesideLongRequests(long serviceMillis) {
+        pool.addModel("model", Priority.STANDARD, 5000);
+        addReplicas(4, 1000);
+        pool.clock.scheduleRepeating(900 * MILLISECOND, () -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(40 * SECOND);
+        List<Request> requests = new ArrayList<>();
+        while (requests.size() < 500) {
+            requests.add(pool.sendRequest(0, "model", "", 200 * MILLISECOND));
+            requests.getLast().serviceNanos = serviceMillis * MILLISECOND;
+            pool.clock.advanceBy(20 * MILLISECOND);
+        }
+        pool.clock.advanceBy(SECOND);
+        return requests;
+    }
+
+    @Test
+    void shortRequestsAreAdmittedAlthoughTheMeanExceedsTheirTimeout() {
+        assertThat(sendShortTimeoutsBesideLongRequests(1).subList(50, 500)).allMatch(Request::hasResult);
+    }
+
+    @Test
+    void requestsThatExceedTheirTimeoutAreTriedOnceASecond() {
+        assertThat(sendShortTimeoutsBesideLongRequests(1000))
+                .filteredOn(request -> !request.getStatus().equals("NO_CAPACITY"))
+                .hasSizeBetween(1, 10);
+    }
 }

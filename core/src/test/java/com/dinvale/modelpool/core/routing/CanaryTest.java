@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.routing;
 import static com.dinvale.modelpool.core.routing.VirtualPool.DIGEST;
 import static com.dinvale.modelpool.core.routing.VirtualPool.MILLISECOND;
 import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
+import static com.dinvale.modelpool.core.routing.state.RoutingThresholds.THRESHOLDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
@@ -140,5 +141,24 @@ class CanaryTest {
                         .get(CANARY)
                         .getInvalidCount())
                 .isPositive();
+    }
+
+    @Test
+    void onlyTheFirstRepetitionAfterACanarysFailureIsExemptFromTheRetryBudget() {
+        startModel(Priority.CRITICAL, 100);
+        List<ModelProcess> canaries =
+                IntStream.range(0, 200).mapToObj(_ -> addCanary(1, 30)).toList();
+        canaries.forEach(canary -> canary.status = Completed.Status.MODEL_FAILED);
+        pool.clock.advanceBy(MILLISECOND);
+        pool.workers.subList(0, 20).forEach(worker -> worker.setPaused(true));
+        int requestCount = 20;
+        IntStream.range(0, requestCount).forEach(_ -> pool.sendRequest(0, "model"));
+        pool.clock.advanceBy(SECOND);
+
+        // The initial balance, and its refill within the deadline.
+        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.HEDGED))
+                .isBetween(1L, THRESHOLDS.minRetryBurst() + requestCount / 2 + 2L);
+        assertThat(pool.countAttempts("model", ModelStatistics.AttemptEvent.RETRIED))
+                .isEqualTo(requestCount);
     }
 }

@@ -180,4 +180,19 @@ class PoisonRequestTest {
 
         assertThat(request.executionCount).as("executions of a crashing input").isEqualTo(1);
     }
+
+    @ParameterizedTest
+    @CsvSource({"4, FATAL_SIGNAL", "4, EXIT", "6, FATAL_SIGNAL"})
+    void inputWhoseCrashesAreReportedLateKillsAtMostHalfOfTheReplicas(int replicaCount, ReplicaCrash.Cause cause) {
+        startReceipts(replicaCount).rate = 0;
+        pool.clock.advanceBy(SECOND);
+        pool.crashCause = cause;
+        pool.crashDelayNanos = 140 * MILLISECOND;
+        pool.workers.forEach(worker -> worker.processes.getFirst().probeNanos = SECOND);
+
+        Request request = pool.sendCrashingRequest(0, "model");
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(request.executionCount).isEqualTo(replicaCount / 2);
+    }
 }

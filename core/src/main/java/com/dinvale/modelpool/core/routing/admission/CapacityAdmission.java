@@ -32,6 +32,7 @@ public final class CapacityAdmission {
     /** Of the requests since every replica became backed up. */
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
+    private final TrialBudget trials = new TrialBudget();
     private boolean backedUp;
     private long backedUpSinceNanos;
 
@@ -81,7 +82,11 @@ public final class CapacityAdmission {
             return checkLoad(criteria.digest, remainingNanos, nowNanos);
         }
         long executionNanos = model.getExecutionNanos();
-        if (remainingNanos <= 0 || (executionNanos > remainingNanos && !claimMeasurement(nowNanos))) {
+        boolean idle = target != null && target.queuePosition() == 0;
+        if (remainingNanos <= 0
+                || (executionNanos > remainingNanos
+                        && !claimMeasurement(nowNanos)
+                        && !(idle && trials.tryWithdraw(nowNanos)))) {
             return refuse("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
@@ -93,7 +98,6 @@ public final class CapacityAdmission {
         long waitNanos = target != null ? target.waitNanos() : estimateGatewayWaitNanos(nowNanos);
         congestedNanos = waitNanos > executionNanos ? nowNanos : congestedNanos;
         updateOverload(shallow, nowNanos);
-        boolean idle = target != null && target.queuePosition() == 0;
         if ((!idle && waitNanos > (long) ((double) (remainingNanos - executionNanos) * THRESHOLDS.maxWaitShare()))
                 || (overloaded && !shallow)) {
             lastRefusalNanos = nowNanos;
@@ -113,7 +117,11 @@ public final class CapacityAdmission {
         return replicas.hasReplica(digest) || checkLoad(digest, remainingNanos, nowNanos) == null;
     }
 
-    public void recordMeasurement(long nowNanos) {
+    /** {@code trial}: the attempt had less time than the mean execution. */
+    public void recordMeasurement(boolean trial, long nowNanos) {
+        if (trial) {
+            trials.recordResult();
+        }
         completedCount++;
         measuredNanos = nowNanos;
     }
