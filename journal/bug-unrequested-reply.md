@@ -14,5 +14,4 @@
 
 **Test.** `ConnectionEdgesTest.idleConnectionIsClosedWithoutAnUnrequestedReply`; `requestThatCrossesTheCloseOfAnIdleConnectionHasAReply` is expected to fail.
 
-**Unexplained.** At e36e6f6, beside a build, 32 clients opened a connection for each request during nine drains. One of 28,006 connections was closed without a
-response. It may have been in the accept queue when the listener closed; that was not examined.
+A request on a new connection had [another cause](bug-drain-loses-new-connection.md).

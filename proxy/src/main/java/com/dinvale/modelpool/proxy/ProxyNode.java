@@ -14,6 +14,7 @@ import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.ConnectionDrain;
+import com.dinvale.modelpool.transport.http.ListenerDrain;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
@@ -183,9 +184,8 @@ public final class ProxyNode implements RunningNode {
     @Override
     public void drainAndStop() {
         LOG.info("draining");
+        ListenerDrain.closeListeners(List.of(httpListener.channel(), grpcListener.channel()));
         draining = true;
-        ConnectionDrain.closeListener(httpListener.channel());
-        ConnectionDrain.closeListener(grpcListener.channel());
         acceptLoop.execute(this::sweep);
         new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, DRAIN_GRACE.toNanos(), TimeUnit.NANOSECONDS)

@@ -6,7 +6,6 @@ import com.dinvale.modelpool.gateway.frontend.TrafficClassifier.TrafficClass;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
 import com.dinvale.modelpool.transport.TlsCredentials;
-import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -142,7 +141,7 @@ final class ClientListener extends ChannelInboundHandlerAdapter {
         loop.schedule(ACCEPT_RETRY_NANOS, () -> listener.config().setAutoRead(true));
     }
 
-    void closeGracefully() {
-        ConnectionDrain.closeListener(listener);
+    Channel getChannel() {
+        return listener;
     }
 }

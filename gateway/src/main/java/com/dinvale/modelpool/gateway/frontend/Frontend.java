@@ -11,6 +11,7 @@ import com.dinvale.modelpool.transport.TlsCredentials;
 import com.dinvale.modelpool.transport.Transport;
 import com.dinvale.modelpool.transport.http.ConnectionDrain;
 import com.dinvale.modelpool.transport.http.HttpHandler;
+import com.dinvale.modelpool.transport.http.ListenerDrain;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -125,9 +126,9 @@ public final class Frontend implements MeterBinder, AutoCloseable {
      * after {@code timeout} get a fallback, and the result is then false.
      */
     public boolean drain(Duration timeout, Runnable stopAdmission) {
+        // First, so that a client that is asked to reconnect is refused at once.
+        ListenerDrain.closeListeners(List.of(httpListener.getChannel(), grpcListener.getChannel()));
         state.draining = true;
-        httpListener.closeGracefully();
-        grpcListener.closeGracefully();
         state.connections.forEach(connection -> connection.execute(connection::retire));
         waitUntil(() -> false, Duration.ofNanos(state.tuning.drainGraceNanos()));
         stopAdmission.run();

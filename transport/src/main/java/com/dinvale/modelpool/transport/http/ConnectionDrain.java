@@ -1,31 +1,18 @@
 package com.dinvale.modelpool.transport.http;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The steps that a gateway and the proxy share when they stop. Its methods block, except {@link #closeListener}. */
+/** The steps that a gateway and the proxy share when they stop. Its methods block. */
 public final class ConnectionDrain {
-    private static final Logger LOG = LoggerFactory.getLogger(ConnectionDrain.class);
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** The least time for the replies to the calls that outlast the drain timeout. */
     private static final long MIN_CLOSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The longer a connection has been idle, the less likely a request is to cross its close. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long LISTENER_CLOSE_DELAY_MILLIS = 2;
-    private static final int MAX_TTL = 255;
-    private static final ChannelOption<Integer> IP_MINTTL = new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
-    private static final ChannelOption<Integer> IPV6_MINHOPCOUNT =
-            new IntegerUnixChannelOption("IPV6_MINHOPCOUNT", 41, 73);
 
     private final IntSupplier openCallCount;
     private final IntSupplier connectionCount;
@@ -36,22 +23,6 @@ public final class ConnectionDrain {
         this.openCallCount = openCallCount;
         this.connectionCount = connectionCount;
         endNanos = System.nanoTime() + timeout.toNanos();
-    }
-
-    /**
-     * Closes a port without resetting a connection that the kernel has established but not handed over yet. A minimum
-     * TTL makes the kernel drop new SYNs while those are accepted; a client that repeats its SYN is refused.
-     */
-    public static void closeListener(Channel listener) {
-        listener.eventLoop().execute(() -> {
-            listener.eventLoop().schedule(() -> listener.close(), LISTENER_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-            try {
-                listener.config().setOption(IP_MINTTL, MAX_TTL);
-                listener.config().setOption(IPV6_MINHOPCOUNT, MAX_TTL);
-            } catch (ChannelException e) {
-                LOG.debug("the listener on {} has no minimum TTL", listener.localAddress(), e);
-            }
-        });
     }
 
     /**
