@@ -20,13 +20,16 @@ abstract class Exchange {
     private int withheldBytes;
 
     private final BufferBudget budget;
+    private final String modelName;
     private final boolean critical;
     private @Nullable Http2Headers headers;
     private @Nullable Http2Headers trailers;
     private @Nullable ResponseBuffer body;
 
-    Exchange(BufferBudget budget, boolean critical) {
+    /** {@code modelName} is empty for a request other than inference. */
+    Exchange(BufferBudget budget, String modelName, boolean critical) {
         this.budget = budget;
+        this.modelName = modelName;
         this.critical = critical;
     }
 
@@ -59,7 +62,7 @@ abstract class Exchange {
     /** Returns false if the response does not fit. */
     final boolean readData(ByteBuf data, int paddingBytes) throws IOException {
         if (body == null) {
-            body = new ResponseBuffer(budget, critical, findLength(data));
+            body = new ResponseBuffer(budget, modelName, critical, findLength(data));
         }
         withheldBytes += data.readableBytes() + paddingBytes;
         return body.tryAppendResponse(data);

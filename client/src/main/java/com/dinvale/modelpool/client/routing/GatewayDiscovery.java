@@ -227,7 +227,7 @@ final class GatewayDiscovery {
         private final GatewayConnection connection;
 
         IdentityCheck(Member member, GatewayConnection connection) {
-            super(budget, true);
+            super(budget, /* modelName= */ "", true);
             this.member = member;
             this.connection = connection;
         }
@@ -255,7 +255,7 @@ final class GatewayDiscovery {
         private final Member member;
 
         Poll(Member member) {
-            super(budget, true);
+            super(budget, /* modelName= */ "", true);
             this.member = member;
         }
 

@@ -25,15 +25,19 @@ final class ResponseBuffer extends BodyBuffer {
 
     private final BufferBudget.Claim claim;
     private final boolean announcedLarge;
+    /** Null unless the response is announced as large. */
+    private final ResponseShares.@Nullable Permit permit;
+
     private @Nullable FileChannel file;
     private long fileBytes;
 
     /** {@code announcedBytes} is negative if the length is unknown. */
-    ResponseBuffer(BufferBudget budget, boolean critical, long announcedBytes) {
+    ResponseBuffer(BufferBudget budget, String modelName, boolean critical, long announcedBytes) {
         super(budget, critical);
         announcedLarge = announcedBytes > BufferBudget.MAX_SMALL_BYTES;
         long expectedBytes = announcedBytes < 0 ? MAX_BYTES : announcedBytes;
         claim = budget.new Claim(Math.min(expectedBytes, budget.getMaxResponseBytes()), critical);
+        permit = announcedLarge ? budget.createPermit(modelName, claim) : null;
     }
 
     /** Whether the response needs more than its first window. */
@@ -41,9 +45,9 @@ final class ResponseBuffer extends BodyBuffer {
         return announcedLarge || readableBytes() >= BufferBudget.MAX_SMALL_BYTES;
     }
 
-    /** Returns whether the whole length is reserved. If it is not, later large bodies leave room for it. */
+    /** Returns whether the whole length is reserved. Within its model's share, later large bodies leave room for it. */
     boolean tryReserveWhole() {
-        if (!claim.isGranted() && claim.tryGrant(reservedBytes)) {
+        if (!claim.isGranted() && (permit == null || permit.tryAcquire()) && claim.tryGrant(reservedBytes)) {
             reservedBytes = Math.max(reservedBytes, claim.getReservationBytes());
         }
         return claim.isGranted();
@@ -96,6 +100,9 @@ final class ResponseBuffer extends BodyBuffer {
     protected void deallocate() {
         claim.withdraw();
         super.deallocate();
+        if (permit != null) {
+            permit.release();
+        }
         try {
             if (file != null) {
                 file.close();

@@ -337,7 +337,7 @@ final class RoutedCall {
         private long sampledAgeNanos;
 
         Attempt(Selection selection) {
-            super(context.settings().budget(), model.profile.critical());
+            super(context.settings().budget(), request.modelName(), model.profile.critical());
             gateway = selection.gateway();
             connection = selection.connection();
         }
