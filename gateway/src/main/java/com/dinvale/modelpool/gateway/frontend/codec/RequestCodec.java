@@ -63,7 +63,10 @@ public abstract class RequestCodec {
     /** The index of each requested output, until the inputs are decoded. */
     @Nullable
     Map<String, Integer> requestedOutputs;
-    /** The names of the requested outputs from then on, as in a {@link TensorBatch}. */
+    /** The entries from which {@link #requestedOutputs} was made, duplicates included. */
+    private int outputEntryCount;
+
+    /** The names of the requested outputs once the inputs are decoded, as in a {@link TensorBatch}. */
     private ByteBuf outputNames = Unpooled.EMPTY_BUFFER;
 
     /** Takes the model's name and version from the first bytes of a body, if they are there and not known yet. */
@@ -215,9 +218,10 @@ public abstract class RequestCodec {
     final int addRequestedOutput(String name) {
         if (requestedOutputs == null) {
             requestedOutputs = new LinkedHashMap<>(2);
+            outputEntryCount = 0;
         }
         int nextIndex = requestedOutputs.size();
-        Limits.checkTensorCount("outputs", nextIndex);
+        Limits.checkTensorCount("outputs", outputEntryCount++);
         return Objects.requireNonNullElse(requestedOutputs.putIfAbsent(name, nextIndex), nextIndex);
     }
 

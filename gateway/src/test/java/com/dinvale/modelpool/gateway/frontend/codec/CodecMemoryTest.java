@@ -168,4 +168,17 @@ class CodecMemoryTest {
         TensorBatch.encodeTensors(outputs, ByteBuffer.wrap(encoded));
         return Unpooled.wrappedBuffer(encoded);
     }
+
+    @Test
+    void duplicateOutputsCountAgainstTheLimit() {
+        IntFunction<ByteBuf> createRequest = entryCount ->
+                createBody("{\"inputs\":[],\"outputs\":[" + joinEntries(entryCount, _ -> "{\"name\":\"y\"}") + "]}");
+        ByteBuf largest = createRequest.apply(Limits.MAX_TENSOR_COUNT);
+        readHead(largest)
+                .decodeInputs(largest, UnpooledByteBufAllocator.DEFAULT)
+                .release();
+        assertThatThrownBy(() -> readHead(createRequest.apply(Limits.MAX_TENSOR_COUNT + 1)))
+                .isInstanceOf(TooLargeException.class)
+                .hasMessage("'outputs' has more than 1024 entries");
+    }
 }
