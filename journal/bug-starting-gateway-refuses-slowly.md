@@ -10,4 +10,4 @@
 
 **Cost.** Until then, connections are refused. Readiness is not delayed.
 
-**Test.** `WarmUpTest.getsResultsThroughTheRouterAndItsLinks` checks the signal. The latency is only measured.
+**Test.** `WarmUpTest.getsResultsThroughTheRouterAndItsLinks` checks the signal, and `GatewayNodeTest` that the ports wait for it and are checked first. The latency is only measured.

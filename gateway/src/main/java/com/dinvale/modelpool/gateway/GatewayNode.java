@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,14 @@ public final class GatewayNode implements RunningNode {
 
     /** Returns once the gateway listens on all of its ports. */
     public static GatewayNode start(NodeSettings node, GatewaySettings settings) {
+        return start(node, settings, Thread.ofPlatform().name("warm-up-client").daemon()::start);
+    }
+
+    static GatewayNode start(NodeSettings node, GatewaySettings settings, Executor warmUpExecutor) {
         NodeLoop loop = new NodeLoop("gateway");
         IoLoops ioLoops = IoLoops.startLoops(loop, settings.criticalIoThreads(), settings.bulkIoThreads());
         try {
-            return new GatewayNode(loop, ioLoops, node, settings);
+            return new GatewayNode(loop, ioLoops, node, settings, warmUpExecutor);
         } catch (RuntimeException e) {
             loop.close();
             ioLoops.close();
@@ -54,7 +59,8 @@ public final class GatewayNode implements RunningNode {
         }
     }
 
-    private GatewayNode(NodeLoop loop, IoLoops ioLoops, NodeSettings node, GatewaySettings settings) {
+    private GatewayNode(
+            NodeLoop loop, IoLoops ioLoops, NodeSettings node, GatewaySettings settings, Executor warmUpExecutor) {
         this.loop = loop;
         this.ioLoops = ioLoops;
         this.settings = settings;
@@ -73,15 +79,12 @@ public final class GatewayNode implements RunningNode {
         RoutingMetrics metrics = new RoutingMetrics(loop, backend.getRouter());
         Queue<MeterBinder> unboundMeters = new ConcurrentLinkedQueue<>(List.of(coordination, metrics));
         CompletableFuture<Void> classesLoaded = new CompletableFuture<>();
-        Thread.ofPlatform()
-                .name("warm-up-client")
-                .daemon()
-                .start(() -> WarmUp.runWarmUp(
-                        node.security(),
-                        settings.routing(),
-                        settings.warmUpLimit(),
-                        classesLoaded,
-                        () -> loop.execute(backend::markWarmedUp)));
+        warmUpExecutor.execute(() -> WarmUp.runWarmUp(
+                node.security(),
+                settings.routing(),
+                settings.warmUpLimit(),
+                classesLoaded,
+                () -> loop.execute(backend::markWarmedUp)));
         // Until then even a refusal would take longer than a critical deadline, while a closed port refuses at once.
         classesLoaded.join();
         frontend = Frontend.start(
