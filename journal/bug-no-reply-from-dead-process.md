@@ -12,4 +12,8 @@
 
 **Cost.** A local connection for each REST request, on port 18000. HAProxy's fallback does not name the model's.
 
-**Test.** `HaproxyTest`. Both tests of `KilledServerTest` are expected to fail.
+The local connections first caused two regressions, which a model-run test of the change found. A limit per listener admitted only 3,072 clients; the limit of 8,192 now counts clients alone. With `noreuseport`, a reloading process could not reach port 18000 and sent an HTML 503; both processes now share the port.
+
+`http-reuse always` was suspected of losing or repeating a request whose reused connection the gateway closes. It does neither: after a FIN and after a reset, the request gets the same fallback. `safe` would reuse nothing, because each request is the first of its local connection.
+
+**Test.** `HaproxyTest`, with the limits divided by 128. Both tests of `KilledServerTest` are expected to fail.

@@ -1,27 +1,44 @@
 package com.dinvale.modelpool.system;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shipped HAProxy configuration, without TLS and health checks, in front of a socket that stands for a failing gateway. */
 class HaproxyTest {
     /** HAProxy could repeat a request of this size, and must not. */
-    private static final int BODY_BYTES = 100;
+    private static final String BODY = "x".repeat(100);
+
+    private static final String HTTP1_REQUEST = "POST /v2/models/model/infer HTTP/1.1\r\nHost: pool\r\nContent-Length: "
+            + BODY.length() + "\r\n\r\n" + BODY;
+
+    /** Scales every limit on connections, so that the tests need few file descriptors. */
+    private static final int CONNECTION_LIMIT_DIVISOR = 128;
 
     @TempDir
     Path directory;
@@ -29,7 +46,9 @@ class HaproxyTest {
     @AutoClose
     private ServerSocket gateway;
 
-    private Process haproxy;
+    private final List<Process> processes = new ArrayList<>();
+    private final List<Socket> sockets = new ArrayList<>();
+    private int http1Port;
 
     @BeforeEach
     void openGatewayPort() throws IOException {
@@ -38,36 +57,55 @@ class HaproxyTest {
         assumeTrue(CommandResult.runCommand(List.of("env", "haproxy", "-v")).exitStatus() == 0);
     }
 
+    /** Returns a port that no other process gets during the test, and on which HAProxy may listen. */
+    private int reservePort() throws IOException {
+        Socket reservation = new Socket();
+        sockets.add(reservation);
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return reservation.getLocalPort();
+    }
+
     private void startHaproxy(String serverTimeout) throws IOException {
         String address = "127.0.0.1:" + gateway.getLocalPort();
-        int localPort;
-        try (ServerSocket unused = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            localPort = unused.getLocalPort();
-        }
-        Path file = Files.writeString(
+        http1Port = reservePort();
+        String scaled = Pattern.compile("(?<=maxconn | gt )\\d+")
+                .matcher(Files.readString(TestCluster.CHECKOUT.resolve("deploy/haproxy/haproxy.cfg")))
+                .replaceAll(limit -> Integer.toString(Integer.parseInt(limit.group()) / CONNECTION_LIMIT_DIVISOR));
+        Files.writeString(
                 directory.resolve("haproxy.cfg"),
-                Files.readString(TestCluster.CHECKOUT.resolve("deploy/haproxy/haproxy.cfg"))
-                        .replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
-                        .replaceAll("g\\d:8000.*", address + " no-ssl no-check")
+                scaled.replaceAll("bind :(800[01]).*", "bind unix@" + directory + "/$1 proto h2")
+                        .replace("listen rest\n", "listen rest\n    bind 127.0.0.1:" + http1Port + "\n")
+                        .replaceAll("g\\d:8000.*", address + " no-ssl no-check pool-purge-delay 10m")
                         .replaceAll("g\\d:8001.*", address + " no-ssl no-check proto h2")
-                        .replace("127.0.0.1:18000", "127.0.0.2:" + localPort)
+                        .replace("127.0.0.1:18000", "127.0.0.1:" + reservePort())
                         .replaceAll("verify required ca-file \\S+", "verify none")
-                        .replaceAll("maxconn.*", "")
-                        .replace("global\n", "global\n    maxconn 100\n")
+                        // With these two, a request always finds the idle connection of the previous one.
+                        .replace("global\n", "global\n    nbthread 1\n")
+                        .replace("balance roundrobin", "balance first")
                         .replace("timeout connect 500ms", "timeout connect 10m")
                         .replace("timeout server 15s", "timeout server " + serverTimeout));
-        haproxy = new ProcessBuilder("haproxy", "-db", "-f", file.toString())
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        startProcess();
+    }
+
+    /** A later process tells the earlier ones to stop, which is how HAProxy reloads. */
+    private void startProcess() throws IOException {
+        List<String> command = new ArrayList<>(List.of("haproxy", "-db", "-f", directory + "/haproxy.cfg", "-sf"));
+        processes.forEach(earlier -> command.add(Long.toString(earlier.pid())));
+        processes.add(new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("log").toFile()))
+                .start());
         TestCluster.waitUntil(
                 "HAProxy's sockets",
                 () -> Files.exists(directory.resolve("8000")) && Files.exists(directory.resolve("8001")));
     }
 
     @AfterEach
-    void stopHaproxy() {
-        if (haproxy != null) {
-            haproxy.destroyForcibly().onExit().join();
+    void stopHaproxy() throws IOException {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        for (Socket socket : sockets) {
+            socket.close();
         }
     }
 
@@ -87,7 +125,7 @@ class HaproxyTest {
                         "--header",
                         "content-type: " + contentType,
                         "--data",
-                        "x".repeat(BODY_BYTES),
+                        BODY,
                         "http://localhost/v2/models/model/infer"))
                 .output();
     }
@@ -98,10 +136,61 @@ class HaproxyTest {
         var reply = CompletableFuture.supplyAsync(
                 () -> sendRequest("8000", "application/json"), Thread::startVirtualThread);
         try (Socket connection = gateway.accept()) {
-            connection.getInputStream().skipNBytes(BODY_BYTES);
+            connection.getInputStream().skipNBytes(BODY.length());
         }
         gateway.close();
         assertThat(reply.join()).startsWith("HTTP/2 504").contains("modelpool-outcome: fallback", "\"DEADLINE: ");
+    }
+
+    @ParameterizedTest(name = "reset {0}")
+    @ValueSource(booleans = {false, true})
+    void restRequestOnAReusedConnectionThatFailsGetsAFallbackAndIsNotRepeated(boolean reset) throws IOException {
+        startHaproxy("10m");
+        Socket client = connectClient();
+        client.getOutputStream().write(HTTP1_REQUEST.repeat(2).getBytes(US_ASCII));
+        try (Socket connection = gateway.accept()) {
+            connection.setSoTimeout(gateway.getSoTimeout());
+            answerRequest(connection, 200);
+            readRequest(connection);
+            connection.setSoLinger(reset, 0);
+        }
+        answerRequests(429);
+        assertThat(exchangeText(client, "")).startsWith("HTTP/1.1 200");
+        assertThat(exchangeText(client, "")).startsWith("HTTP/1.1 504").contains("modelpool-outcome: fallback");
+    }
+
+    private static void readRequest(Socket connection) throws IOException {
+        readThrough(connection, BODY);
+    }
+
+    private static String readThrough(Socket connection, String suffix) throws IOException {
+        DataInputStream input = new DataInputStream(connection.getInputStream());
+        StringBuilder text = new StringBuilder();
+        while (text.indexOf(suffix) < 0) {
+            text.append((char) input.readUnsignedByte());
+        }
+        return text.toString();
+    }
+
+    private static void answerRequest(Socket connection, int status) throws IOException {
+        readRequest(connection);
+        connection
+                .getOutputStream()
+                .write(("HTTP/1.1 " + status + " \r\nContent-Length: 0\r\n\r\n").getBytes(US_ASCII));
+    }
+
+    /** Answers every request on every later connection with {@code status}. */
+    private void answerRequests(int status) {
+        Thread.startVirtualThread(() -> {
+            try (Socket connection = gateway.accept()) {
+                answerRequests(status);
+                while (true) {
+                    answerRequest(connection, status);
+                }
+            } catch (IOException expected) {
+                // HAProxy has closed the connection, or the test has closed the port.
+            }
+        });
     }
 
     @Test
@@ -121,5 +210,53 @@ class HaproxyTest {
             connection.getOutputStream().write(new byte[] {0, 0, 0, Http2FrameTypes.SETTINGS, 0, 0, 0, 0, 0});
             assertThat(reply.join()).startsWith("HTTP/2 200").contains("modelpool-outcome: fallback", "grpc-status: 4");
         }
+    }
+
+    private Socket connectClient() {
+        TestCluster.waitUntil("HAProxy's port", () -> {
+            try {
+                return sockets.add(new Socket(InetAddress.getLoopbackAddress(), http1Port));
+            } catch (IOException refused) {
+                return false;
+            }
+        });
+        return sockets.getLast();
+    }
+
+    /** Returns the head of the reply. */
+    private static String exchangeText(Socket client, String text) throws IOException {
+        client.setSoTimeout(30_000);
+        client.getOutputStream().write(text.getBytes(US_ASCII));
+        return readThrough(client, "\r\n\r\n");
+    }
+
+    @Test
+    void servesAsManyClientsAsAGatewayAndClosesTheNextAtOnce() throws IOException {
+        startHaproxy("10m");
+        answerRequests(200);
+        for (int count = 0; count < 8192 / CONNECTION_LIMIT_DIVISOR; count++) {
+            assertThat(exchangeText(connectClient(), HTTP1_REQUEST)).startsWith("HTTP/1.1 200");
+        }
+        assertThatThrownBy(() -> {
+                    try (Socket client = new Socket(InetAddress.getLoopbackAddress(), http1Port)) {
+                        exchangeText(client, HTTP1_REQUEST);
+                    }
+                })
+                .isInstanceOfAny(EOFException.class, SocketException.class);
+    }
+
+    @Test
+    void requestThatSpansAReloadGetsItsResult() throws IOException {
+        startHaproxy("10m");
+        answerRequests(200);
+        Socket client = connectClient();
+        // The first byte of the second request keeps the stopping process from closing the connection as idle.
+        assertThat(exchangeText(client, HTTP1_REQUEST + HTTP1_REQUEST.charAt(0)))
+                .startsWith("HTTP/1.1 200");
+        startProcess();
+        TestCluster.waitUntil(
+                "the first process to close its ports",
+                () -> contentOf(directory.resolve("log").toFile()).contains("Proxy rest-gateways stopped"));
+        assertThat(exchangeText(client, HTTP1_REQUEST.substring(1))).startsWith("HTTP/1.1 200");
     }
 }
