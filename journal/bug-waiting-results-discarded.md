@@ -11,3 +11,5 @@
 **Cost.** Such a request is computed up to four times. A slow reader is cut off only after half of a waiting call's deadline. The inputs that may wait are limited to 15 MiB per model.
 
 **Test.** `ReplyDeliveryTest.resultsWaitForAClientThatTakesOneAtATime` and `callThatFindsNoBufferForItsResultEndsAtItsDeadline`.
+
+**Open.** A call gets `DEADLINE` early after three repeats, or if its inputs do not fit into those 15 MiB. Waiting inputs count against the same 96 MiB, so with more of them a result of 80 MiB would never fit, and every call would wait until its deadline. The complete fix is the new link protocol, which was not attempted. `callWithLargeInputsWaitsForABufferForItsResult` is expected to fail.

@@ -19,7 +19,6 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +121,8 @@ final class Http2CallerConnection extends BatchingHttp2Handler implements Caller
 
     @Override
     public void closeRequests() {
-        connection().close(ImmediateEventExecutor.INSTANCE.newPromise());
+        // The codec passes this promise at channelInactive, and cannot combine it with another.
+        connection().close(caller.channel.voidPromise());
     }
 
     @Override

@@ -27,7 +27,6 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -369,7 +368,8 @@ final class Http2ServerConnection extends Http2ConnectionHandler implements Clie
 
     @Override
     public void closeCalls() {
-        connection().close(ImmediateEventExecutor.INSTANCE.newPromise());
+        // The codec passes this promise at channelInactive, and cannot combine it with another.
+        connection().close(client.channel.voidPromise());
     }
 
     private final class FrameListener extends Http2EventAdapter {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dinvale.modelpool.api.Reason;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -176,6 +177,50 @@ class ReplyDeliveryTest {
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(400));
         }
         fixture.waitUntilIdle();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-waiting-results-discarded.md", message = "the reply after the buffers were freed")
+    void callWithLargeInputsWaitsForABufferForItsResult() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort(), 1024, 1 << 30)) {
+            // These leave room for a binary INT16 tensor of 16 MiB, but not for its 48 MiB as JSON.
+            for (int count = 0; count < 3; count++) {
+                client.readData(client.sendInference(createRequest("echo", new byte[20 << 20])), 1);
+            }
+            String head = """
+                    {"inputs":[{"name":"x","datatype":"INT16","shape":[8388608],"parameters":{"binary_data_size":16777216}}]}""";
+            int streamId = client.sendBody(
+                    "/v2/models/echo/infer",
+                    (head + "x".repeat(16 << 20)).getBytes(UTF_8),
+                    "inference-header-content-length",
+                    Integer.toString(head.length()));
+            var discarded = fixture.state.getAccount(fixture.getPolicy().findModel("echo")).discardedResults;
+            fixture.waitUntil(
+                    "the discarded result",
+                    () -> discarded.getInputBytes() + fixture.state.bufferRefusalCount.sum() > 0);
+            for (int openId = 1; openId <= streamId; openId += 2) {
+                client.incrementWindow(openId, 1 << 30);
+            }
+            assertThat(client.readResponse(streamId).trailers().get(":status"))
+                    .isIn("200", "504")
+                    .as("the reply after the buffers were freed")
+                    .isEqualTo("200");
+        }
+    }
+
+    @Test
+    void callsCanBeClosedAfterTheCodecHasClosedItsStreams() throws IOException {
+        try (RawGrpcClient client = new RawGrpcClient(fixture.frontend.getGrpcPort())) {
+            client.callMethod("ModelInfer", createRequest("echo", new byte[1]));
+            ClientConnection connection = fixture.state.connections.iterator().next();
+            var pipeline = connection.channel.pipeline();
+            assertThat(CompletableFuture.runAsync(
+                            () -> pipeline.fireChannelInactive()
+                                    .get(Http2ServerConnection.class)
+                                    .closeCalls(),
+                            connection))
+                    .succeedsWithin(FrontendFixture.TIMEOUT);
+        }
     }
 
     @Test
