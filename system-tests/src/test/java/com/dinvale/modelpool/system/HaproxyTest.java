@@ -258,5 +258,8 @@ class HaproxyTest {
                 "the first process to close its ports",
                 () -> contentOf(directory.resolve("log").toFile()).contains("Proxy rest-gateways stopped"));
         assertThat(exchangeText(client, HTTP1_REQUEST.substring(1))).startsWith("HTTP/1.1 200");
+        assertThat(contentOf(directory.resolve("log").toFile()))
+                .as("an interval in which no process listens on the local port")
+                .doesNotContainIgnoringCase("paus");
     }
 }
