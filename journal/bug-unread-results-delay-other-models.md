@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of the [proxy's buffer limit](bug-proxy-exceeds-buffer-limit.md).
 
-**Symptom.** While one caller of the proxy left six results of 40 MB unread, another model's results above 1 MiB got `DEADLINE`.
+**Symptom.** While one caller of the proxy left six results of 40 MB unread, 108 of another model's 120 results of 2 MB ended as `DEADLINE`. With the fix, none did.
 
 **Cause.** All models of a priority class shared the room for large results and one queue for it. The exemption of results up to 1 MiB had only moved the threshold.
 
