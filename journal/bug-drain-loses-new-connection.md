@@ -14,4 +14,4 @@
 
 **Cost.** SYNs are dropped while the tables are read, which took 34 ms on a host with 125 GiB. A client that connects in that time is refused only at its repeated SYN, after 1 s.
 
-**Test.** `ListenerDrainTest`.
+**Test.** `ListenerDrainTest`. On real gateways, with a packet filter that made each handshake take 5 ms, 16 of 7,655 requests had no reply in three drains before the fix, and none of 16,443 in nine drains after it.

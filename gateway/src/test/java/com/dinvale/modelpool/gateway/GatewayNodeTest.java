@@ -47,7 +47,7 @@ class GatewayNodeTest {
     void reservePorts() throws IOException {
         for (Socket reservation : List.of(httpReservation, grpcReservation, controllerReservation)) {
             reservation.setReuseAddress(true);
-            reservation.bind(new InetSocketAddress(HOST, 0));
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         }
     }
 
@@ -72,7 +72,7 @@ class GatewayNodeTest {
     }
 
     private static boolean acceptsConnections(Socket reservation) throws IOException {
-        try (Socket client = new Socket(HOST, reservation.getLocalPort())) {
+        try (Socket client = new Socket(InetAddress.getLoopbackAddress(), reservation.getLocalPort())) {
             return client.isConnected();
         } catch (ConnectException refused) {
             return false;
