@@ -4,8 +4,6 @@ Found by a model-run black-box test of models: 10 of 10 requests had no result.
 
 **Cause.** SQLite opens a database for writing if it may. Root may, and `IN_CLOSE_WRITE` counted as a change.
 
-**Fix.** Programs lose `CAP_DAC_OVERRIDE`, so SQLite opens the file for reading, and a close is no change.
-
-**Cost.** A program under root cannot write files whose mode forbids it.
+**Fix.** A close is no change. Where leases protect the files, programs also lose `CAP_DAC_OVERRIDE`, so SQLite opens the file for reading. Dropping it everywhere caused [another bug](bug-copied-file-read-only.md).
 
 **Test.** `ArchiveIntegrityTest.programThatTriesToOpenAFileForWritingKeepsServing`.

@@ -4,16 +4,22 @@ Found by a model-run black-box test of workers: after a write through a hard lin
 
 **Cause.** inotify watched directories, which get events only for their own names, and none for mapped writes.
 
-**Fix.** `ArchiveVerifier` checks all files again when the load ends. A file that is then open or mapped, or is opened later, gets a read lease, locked pages and a check of its CRC and modification time before the next result. A writer breaks the lease, whose signal ends the process first.
+**Fix.** `FilePins` maps every file when it checks it against the archive, and keeps it mapped. The kernel removes an evicted page from that mapping, and a read by another process does not put it back, so `/proc/self/pagemap` shows whether each page is still the verified one. A file is checked from each open until no process of the replica has it open or mapped.
 
-Rejected: a watch or lease for every file (50,000 exceed common limits), and locking every file (weights that are read once would take their memory twice).
+- Pages are locked up to the model's `memory` and `RLIMIT_MEMLOCK`: of all files during the load, and then of those in use. Locking all for good would make weights that are read once take their memory twice.
+- After an eviction, the 4 MiB around the page are verified and the request runs again, because a wrong page may itself have been evicted before the check. A load cannot run again in its process, so it fails with `fetch_failed`, which does not blame the artifact.
+- `WriteDetection` probes the file system. A writer breaks a read lease, whose signal ends the process first. Without leases, and for [programs of root](bug-copied-file-read-only.md), the timestamps of the files in use are compared before each result; a new status change time causes a CRC check, because a writer can reset the modification time. If mapped writes set no timestamp either, every result needs that check.
 
-Pages are locked only up to the model's `memory` and `RLIMIT_MEMLOCK`. Checking the others for each result would read all of them each time, so `FileMapping` detects their eviction instead. It keeps them mapped, and reads one byte of each page before a result. Only an evicted page causes a fault, even if the program has read it again since. Its 4 MiB are then verified, and the request runs again, because the wrong page may itself have been evicted before the check.
+**What failed.**
 
-Compaction also unmaps pages, so a fault causes a new run only if the kernel's counters show a reclaim since the previous one. A file that no process has opened for 5 to 10 s is not checked until its next open. A first version unmapped it, and a model-run black-box test found that a table of 2 GB was then verified again after each pause, past the deadline.
+| Attempt | Outcome |
+|---|---|
+| Reading all files again when the load ends | Missed a page that was evicted, read wrongly, evicted again and read correctly |
+| Page faults as the sign of an eviction | 1 of 60 loads of 79 MB failed with 90 GiB free. The suspects are compaction, which unmaps a large folio to split it, and the JVM's own faults. Files are now written page by page, which creates no large folio, and the page table shows neither a migration nor a foreign fault as an eviction |
+| Ignoring a fault unless `/proc/vmstat` shows a reclaim | Missed evictions of a few pages, because the kernel sums those counters in batches |
+| Counting only the program's own disk reads | Missed a page that another process had read |
+| Unmapping a file after 5 to 10 s without an open | A model-run black-box test found that a table of 2 GB was verified again after each pause, past the deadline |
 
-**Still open.** During the load, a page can be evicted, read wrongly by the program, evicted again, and read correctly by the final check. An attempt kept all files mapped from their first check, and failed the load after a fault in one that it had opened, if the machine had read from a disk. But 1 of 60 loads of 79 MB then failed on a machine with 90 GiB free and no reclaim, presumably through compaction, and larger archives would fail more often. Counting only the program's own reads missed a page that another process had read. The attempt was removed. On a file system without leases, a file that stays open can be changed through a hard link.
+**Cost.** A load needs room in memory for the files that it opens, and fails for as long as there is none. A replica holds one mapping per file. With 49,000 files and 900 MB, a load took 7.8 s, against 8.3 s with the second read (one run each). A request fails if its files are evicted in each of three runs and the last two results differ.
 
-**Cost.** A load reads its files once more, the first request that opens a file waits for its check, and files in use stay in memory. With 768 MiB of unlocked files in use, the median of 200 requests rose from 3.6 to 8.4 ms (one run, busy machine). Each unlocked file adds two system calls. A request whose files are evicted in each of three runs fails.
-
-**Test.** `ArchiveIntegrityTest`, which changes the image of a loop device. `diskThatReturnsOtherBytesOnceDuringTheLoadGivesNoWrongResult` is expected to fail.
+**Tests.** `ArchiveIntegrityTest`, which changes the image of a loop device, and `ArchiveVerifierTest`.

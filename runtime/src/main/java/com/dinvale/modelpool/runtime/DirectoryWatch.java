@@ -33,6 +33,8 @@ final class DirectoryWatch {
 
     private static final int BUFFER_BYTES = 16 << 10;
     private static final MemorySegment READ = Libc.findFunction("read");
+    private static final MemorySegment IOCTL = Libc.findFunction("ioctl");
+    private static final int FIONREAD = 0x541b;
 
     private static final MemorySegment POLL = Libc.findFunction("poll");
     private static final int POLLIN = 1;
@@ -89,11 +91,18 @@ final class DirectoryWatch {
         Libc.callFunction(POLL, pollRequest.address(), 1, timeoutMillis, 0);
     }
 
-    /** Passes the events since the previous call to {@code listener}. */
+    /** Passes the queued events to {@code listener}. It ends even if further ones keep arriving. */
     void readEvents(Listener listener) throws IOException {
         long address = MemorySegment.ofBuffer(events.clear()).address();
-        int byteCount;
-        while ((byteCount = Libc.callFunction(READ, descriptor, address, BUFFER_BYTES, 0)) > 0) {
+        if (Libc.callFunction(IOCTL, descriptor, FIONREAD, address, 0) != 0) {
+            throw new IOException("cannot query the size of the inotify queue");
+        }
+        for (int remainingBytes = events.getInt(0); remainingBytes > 0; ) {
+            int byteCount = Libc.callFunction(READ, descriptor, address, BUFFER_BYTES, 0);
+            if (byteCount <= 0) {
+                throw new IOException("cannot read the inotify queue");
+            }
+            remainingBytes -= byteCount;
             for (events.clear().limit(byteCount); events.hasRemaining(); ) {
                 readEvent(listener);
             }

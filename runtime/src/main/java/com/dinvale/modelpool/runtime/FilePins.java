@@ -1,14 +1,16 @@
 package com.dinvale.modelpool.runtime;
 
-import com.dinvale.modelpool.api.Libc;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -16,128 +18,198 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Keeps the files in use as they are. A read lease makes a writer wait, under any name and before it can map the file,
- * while {@code SIGIO} terminates this process. Locked pages are never read from the disk a second time, and the eviction
- * of other pages is detected. Not thread-safe.
+ * Keeps every file mapped from its verification on, which reveals whether its pages are still the verified ones. Locked
+ * pages are never read from the disk a second time, and the eviction of other pages is detected. Not thread-safe.
  */
 final class FilePins {
-    private static final int F_SETLEASE = 1024;
-    private static final int F_RDLCK = 0;
+    private record FileStatus(long inode, long byteCount, long modifiedNanos, long changedNanos) {
+        static FileStatus readStatus(Path file) throws IOException {
+            Map<String, Object> values =
+                    Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime", NOFOLLOW_LINKS);
+            return new FileStatus(
+                    (Long) Objects.requireNonNull(values.get("ino")),
+                    (Long) Objects.requireNonNull(values.get("size")),
+                    ((FileTime) Objects.requireNonNull(values.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS),
+                    ((FileTime) Objects.requireNonNull(values.get("ctime"))).to(TimeUnit.NANOSECONDS));
+        }
+    }
 
     /** One pinned file. */
     private static final class Pin {
         final FileMapping mapping;
-        final Object fileKey;
-        final long modifiedNanos;
-        final boolean locked;
-        boolean recentlyOpened;
 
-        Pin(FileMapping mapping, BasicFileAttributes attributes, boolean locked) {
+        /** In native memory, because the paths of the largest archive would not fit the heap. */
+        final MemorySegment path;
+
+        final long modifiedNanos;
+        long changedNanos;
+        boolean locked;
+
+        Pin(FileMapping mapping, Path file, FileStatus status) {
             this.mapping = mapping;
-            this.locked = locked;
-            fileKey = attributes.fileKey();
-            modifiedNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+            path = Arena.global().allocateFrom(file.toString());
+            modifiedNanos = status.modifiedNanos;
+            changedNanos = status.changedNanos;
+        }
+
+        Path getPath() {
+            return Path.of(path.getString(0));
         }
     }
 
-    /** The unlocked pins that a running request may depend on. Each costs time for every result. */
-    private final Set<Pin> activePins = new LinkedHashSet<>();
+    /** The pins that the load or a running request may depend on, and that need a check before every result. */
+    private final Map<Path, Pin> activePins = new LinkedHashMap<>();
 
-    private final Map<Object, Pin> pinsByFileKey = new HashMap<>();
-    private final boolean supportsLeases;
+    private final Map<Long, Pin> pinsByInode = new HashMap<>();
+    private final PageTable pageTable = new PageTable(FileMapping.CHUNK_BYTES);
+    private final WriteDetection writeDetection;
     private long lockableBytes;
     private long evictionCount;
-    private List<String> reclaimCounters = List.of();
 
-    /** Creates {@code probeFile}, to learn whether its file system has leases. Locks at most {@code lockableBytes}. */
-    FilePins(Path probeFile, long lockableBytes) throws IOException {
+    /** Locks at most {@code lockableBytes}. */
+    FilePins(WriteDetection writeDetection, long lockableBytes) throws IOException {
+        this.writeDetection = writeDetection;
         this.lockableBytes = lockableBytes;
         Linux.restoreDefaultAction(Linux.SIGIO);
-        int descriptor = Linux.openReadOnly(Files.createFile(probeFile));
-        supportsLeases = acquireLease(descriptor);
-        Linux.closeDescriptor(descriptor);
     }
 
-    private static boolean acquireLease(int descriptor) {
-        return Libc.callFunction(Libc.findFunction("fcntl"), descriptor, F_SETLEASE, F_RDLCK, 0) == 0;
-    }
-
-    boolean isPinned(BasicFileAttributes attributes) {
-        return pinsByFileKey.containsKey(attributes.fileKey());
-    }
-
-    /** Activates the pin of a file. Returns false if the file has been modified since it was pinned. */
-    boolean recordOpen(BasicFileAttributes attributes) {
-        Pin pin = Objects.requireNonNull(pinsByFileKey.get(attributes.fileKey()));
-        if (!pin.locked) {
-            pin.recentlyOpened = true;
-            activePins.add(pin);
-        }
-        return pin.modifiedNanos == attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-    }
-
-    boolean hasActivePins() {
-        return !activePins.isEmpty();
-    }
-
-    /** Returns the CRC-32 of the pinned pages. Throws if {@code file} is open or mapped for writing. */
-    long pinFile(Path file, BasicFileAttributes attributes) throws IOException {
+    /** Returns the CRC-32 of the pinned pages, which the caller must check. */
+    long pinFile(Path file) throws IOException {
         int descriptor = Linux.openReadOnly(file);
         try {
-            if (supportsLeases && !acquireLease(descriptor)) {
+            if (writeDetection == WriteDetection.LEASE && !Linux.acquireReadLease(descriptor)) {
                 throw new IOException(file + " is open for writing");
             }
-            FileMapping mapping = new FileMapping(descriptor, attributes.size());
-            long majorFaultCount = PageFaults.countMajorForCurrentThread();
-            boolean locked = mapping.byteCount <= lockableBytes && mapping.lockPages();
-            lockableBytes -= locked ? mapping.byteCount : 0;
-            pinsByFileKey.put(attributes.fileKey(), new Pin(mapping, attributes, locked));
-            long checksum = mapping.recordChecksums();
-            // The request that has opened the file may have read a page that was evicted since.
-            evictionCount += PageFaults.countMajorForCurrentThread() == majorFaultCount ? 0 : 1;
-            return checksum;
+            FileStatus status = FileStatus.readStatus(file);
+            Pin pin = new Pin(new FileMapping(descriptor, status.byteCount), file, status);
+            pinsByInode.put(status.inode, pin);
+            tryLockPin(pin);
+            return pin.mapping.recordChecksums();
         } finally {
             // The mapping keeps the file open, and with it the lease.
             Linux.closeDescriptor(descriptor);
         }
     }
 
-    /** Verifies the pages that were evicted, and returns how often that has happened so far. Throws if one differs. */
-    long verifyEvictedPages() throws IOException {
-        for (Pin pin : activePins) {
-            verifyPin(pin);
+    /** Returns whether this call has locked it. */
+    private boolean tryLockPin(Pin pin) {
+        if (pin.locked || pin.mapping.getMappedBytes() > lockableBytes || !pin.mapping.lockPages()) {
+            return false;
         }
+        pin.locked = true;
+        lockableBytes -= pin.mapping.getMappedBytes();
+        return true;
+    }
+
+    /** The files that are still in use must then be activated again. */
+    void unlockPins() {
+        for (Pin pin : pinsByInode.values()) {
+            if (pin.locked) {
+                pin.mapping.unlockPages();
+                pin.locked = false;
+                lockableBytes += pin.mapping.getMappedBytes();
+            }
+        }
+    }
+
+    Stream<Path> listFiles() {
+        return pinsByInode.values().stream().map(Pin::getPath);
+    }
+
+    int getPinCount() {
+        return pinsByInode.size();
+    }
+
+    int getActivePinCount() {
+        return activePins.size();
+    }
+
+    long sumMappedBytes() {
+        return pinsByInode.values().stream()
+                .mapToLong(pin -> pin.mapping.getMappedBytes())
+                .sum();
+    }
+
+    /** Returns the sorted addresses of the mappings. */
+    long[] listAddresses() {
+        return pinsByInode.values().stream()
+                .mapToLong(pin -> pin.mapping.address)
+                .sorted()
+                .toArray();
+    }
+
+    /** Records that {@code file} is in use. Throws if it has changed. */
+    void activatePin(Path file) throws IOException {
+        if (activePins.containsKey(file)) {
+            return;
+        }
+        FileStatus status = FileStatus.readStatus(file);
+        Pin pin = pinsByInode.get(status.inode);
+        if (pin == null || !pin.getPath().equals(file)) {
+            throw new IOException(file + " has been replaced");
+        }
+        requireUnmodified(file, pin, status);
+        if (tryLockPin(pin)) {
+            verifyEvictedPages(pin);
+        }
+        if (!pin.locked || writeDetection != WriteDetection.LEASE) {
+            activePins.put(file, pin);
+        }
+    }
+
+    /** The modification time also reveals a change that has been undone. */
+    private static void requireUnmodified(Path file, Pin pin, FileStatus status) throws IOException {
+        if (status.modifiedNanos != pin.modifiedNanos || status.byteCount != pin.mapping.byteCount) {
+            throw new IOException(file + " has been modified");
+        }
+    }
+
+    /** Returns how often evicted pages have been found so far. */
+    long getEvictionCount() {
         return evictionCount;
     }
 
-    private void verifyPin(Pin pin) throws IOException {
-        evictionCount += pin.mapping.verifyEvictedPages() && hasReclaimedPages() ? 1 : 0;
-    }
-
-    /** Returns whether the kernel may have evicted any page since the previous call. Compaction unmaps pages too. */
-    private boolean hasReclaimedPages() {
-        List<String> previousCounters = reclaimCounters;
-        try (Stream<String> lines = Files.lines(Path.of("/proc/vmstat"))) {
-            reclaimCounters = lines.filter(line -> line.startsWith("pgsteal")
-                            || line.startsWith("workingset_refault")
-                            || line.startsWith("drop_pagecache"))
-                    .toList();
-        } catch (IOException e) {
-            return true;
+    /** Throws if a file has changed. */
+    void verifyActivePins() throws IOException {
+        for (Map.Entry<Path, Pin> entry : activePins.entrySet()) {
+            verifyPin(entry.getKey(), entry.getValue());
         }
-        return reclaimCounters.isEmpty() || !reclaimCounters.equals(previousCounters);
     }
 
-    /** Deactivates the pins of the files that were not opened since the previous call, except {@code fileKeysInUse}. */
-    void deactivateUnusedPins(Set<Object> fileKeysInUse) throws IOException {
-        for (Iterator<Pin> iterator = activePins.iterator(); iterator.hasNext(); ) {
-            Pin pin = iterator.next();
-            if (!pin.recentlyOpened && !fileKeysInUse.contains(pin.fileKey)) {
+    private void verifyPin(Path file, Pin pin) throws IOException {
+        if (writeDetection == WriteDetection.LEASE) {
+            verifyEvictedPages(pin);
+            return;
+        }
+        FileStatus status = FileStatus.readStatus(file);
+        requireUnmodified(file, pin, status);
+        if (!pin.locked) {
+            verifyEvictedPages(pin);
+        }
+        // The status change time does not distinguish chmod from a write whose modification time has been reset.
+        if (status.changedNanos != pin.changedNanos || writeDetection == WriteDetection.CHECKSUM) {
+            pin.mapping.verifyAllPages();
+            pin.changedNanos = status.changedNanos;
+        }
+    }
+
+    private void verifyEvictedPages(Pin pin) throws IOException {
+        if (pin.mapping.verifyEvictedPages(pageTable)) {
+            evictionCount++;
+        } else if (!pin.locked) {
+            pin.mapping.markPagesAccessed();
+        }
+    }
+
+    /** Deactivates all pins but those of {@code filesInUse}. */
+    void deactivatePins(Set<Path> filesInUse) throws IOException {
+        for (Iterator<Map.Entry<Path, Pin>> iterator = activePins.entrySet().iterator(); iterator.hasNext(); ) {
+            Map.Entry<Path, Pin> entry = iterator.next();
+            if (!filesInUse.contains(entry.getKey())) {
                 // A request that is still running may have read the file.
-                verifyPin(pin);
+                verifyPin(entry.getKey(), entry.getValue());
                 iterator.remove();
             }
-            pin.recentlyOpened = false;
         }
     }
 }

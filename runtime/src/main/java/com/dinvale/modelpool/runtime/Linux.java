@@ -36,6 +36,8 @@ public final class Linux {
     private static final int THREAD_CPU_CLOCK = 6;
 
     private static final int O_CLOEXEC = 0x80000;
+    private static final int F_SETLEASE = 1024;
+    private static final int F_RDLCK = 0;
     private static final int CPU_MASK_WORDS = 64;
 
     private static final MemorySegment CLOCK_GETTIME = findFunction("clock_gettime");
@@ -195,6 +197,11 @@ public final class Linux {
             }
             return descriptor;
         }
+    }
+
+    /** Returns false if the file is open for writing, or its file system has no leases. */
+    static boolean acquireReadLease(int descriptor) {
+        return callFunction(findFunction("fcntl"), descriptor, F_SETLEASE, F_RDLCK) == 0;
     }
 
     public static void closeDescriptor(int descriptor) {

@@ -12,11 +12,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** A model process: one replica, with a thread for each slot of its worker. It exits when its control connection closes. */
@@ -135,6 +138,7 @@ public final class ModelMain {
                 channel.setReply(
                         ModelProtocol.DISK_FULL,
                         ByteBuffer.allocate(Long.BYTES).putLong(e.neededBytes).array());
+            case UnpackedArchive.FilesEvictedException e -> channel.setTextReply(ModelProtocol.FILES_EVICTED, "");
             case OutOfMemoryError e -> channel.setTextReply(ModelProtocol.OUT_OF_MEMORY, "");
             default -> channel.setTextReply(ModelProtocol.FAILED, error.toString());
         }
@@ -143,17 +147,34 @@ public final class ModelMain {
     private void runRequest(
             Model loaded, ByteBuffer batch, RequestControl control, long number, Model.OutputSink sink) {
         control.beginRequest(number, loaded.getSuspension() != ModelProtocol.Suspension.SIGNAL);
+        List<Long> checksums = new ArrayList<>(0);
+        Model.OutputSink repetitionSink = outputs -> {
+            checksums.add(computeChecksum(outputs));
+            sink.writeOutputs(outputs);
+        };
         for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
             long evictionCount = getEvictionCount();
-            runInference(loaded, batch.duplicate(), control, sink);
+            runInference(loaded, batch.duplicate(), control, runCount == 0 ? sink : repetitionSink);
             // A page that was read from the disk during the run may have been evicted again before its check.
             if (getEvictionCount() == evictionCount) {
                 return;
             }
             control.throwIfCancelled();
         }
-        throw new OperationFailedException("the model's files were evicted from memory during each of " + MAX_RUN_COUNT
-                + " runs, so no result is verified; raise its memory and the worker's RLIMIT_MEMLOCK");
+        // While a backup reads evicted files, every run is suspect. A transient fault does not repeat its result.
+        if (Collections.frequency(checksums, checksums.getLast()) == 1) {
+            throw new OperationFailedException("the model's files were evicted from memory during each of "
+                    + MAX_RUN_COUNT + " runs, whose results differ; raise its memory and the worker's RLIMIT_MEMLOCK");
+        }
+    }
+
+    private static long computeChecksum(List<Tensor> tensors) {
+        CRC32 checksum = new CRC32();
+        for (Tensor tensor : tensors) {
+            checksum.update((tensor.getName() + Arrays.toString(tensor.getShape())).getBytes(UTF_8));
+            checksum.update(tensor.getData().duplicate());
+        }
+        return checksum.getValue();
     }
 
     private long getEvictionCount() {
@@ -198,10 +219,14 @@ public final class ModelMain {
             archive.finishLoad();
             exitIfArchiveChanged();
         }
+        if (getEvictionCount() > 0) {
+            throw new UnpackedArchive.FilesEvictedException();
+        }
         model = loaded;
         ByteArrayOutputStream reply = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(reply);
         output.writeLong(warmUpNanos);
+        output.writeLong(archive == null ? 0 : archive.sumMappedBytes());
         output.writeUTF(loaded.getSuspension().name());
         loaded.getSignature().writeTo(output);
         sleepUntil(handOverNanos + loaded.getMinLoadNanos());

@@ -48,7 +48,10 @@ public final class ModelProtocol {
     /** To the process: the 8-byte monotonic time of the hand-over, the 8-byte memory size and the artifact's path. */
     public static final byte LOAD = 1;
 
-    /** From the process: the 8-byte time of a warm-up request, the name of a {@link Suspension}, and a {@link Signature}. */
+    /**
+     * From the process: the 8-byte time of a warm-up request, the 8-byte size of the archive's mapped files, the name of a
+     * {@link Suspension}, and a {@link Signature}.
+     */
     public static final byte LOADED = 2;
 
     /** To the process: any number of request ids. From the process: the 8-byte CPU time of each so far. */
@@ -83,6 +86,9 @@ public final class ModelProtocol {
 
     /** From the process: a load has failed, because the disk lacks room for this 8-byte number of bytes. */
     public static final byte DISK_FULL = 13;
+
+    /** From the process: a load has failed, because pages of the archive's files were evicted meanwhile. */
+    public static final byte FILES_EVICTED = 14;
 
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {

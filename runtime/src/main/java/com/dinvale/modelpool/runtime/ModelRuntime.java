@@ -35,7 +35,7 @@ public enum ModelRuntime {
             return null;
         }
         Path directory = request.directory().resolve("files");
-        return new UnpackedArchive(request.artifact(), directory, request.memoryBytes());
+        return new UnpackedArchive(request.artifact(), directory, request.memoryBytes(), this == PROCESS);
     }
 
     Model loadModel(LoadRequest request, @Nullable UnpackedArchive archive) throws IOException {
@@ -47,7 +47,7 @@ public enum ModelRuntime {
                     throw new InvalidInputException("an artifact of the runtime process must be a ZIP archive with a "
                             + ProgramManifest.FILE_NAME);
                 }
-                yield new ProgramModel(archive.findFile(ProgramManifest.FILE_NAME), request);
+                yield new ProgramModel(archive, request);
             }
         };
     }

@@ -21,18 +21,8 @@ final class PageFaults {
     private PageFaults() {}
 
     static long countForCurrentThread() {
-        ByteBuffer usage = readUsage();
-        return usage.getLong(MINFLT_OFFSET) + usage.getLong(MAJFLT_OFFSET);
-    }
-
-    /** Counts the faults that have waited for a disk. */
-    static long countMajorForCurrentThread() {
-        return readUsage().getLong(MAJFLT_OFFSET);
-    }
-
-    private static ByteBuffer readUsage() {
         PageFaults counter = COUNTERS.get();
         Libc.callFunction(GETRUSAGE, RUSAGE_THREAD, counter.address, 0, 0);
-        return counter.usage;
+        return counter.usage.getLong(MINFLT_OFFSET) + counter.usage.getLong(MAJFLT_OFFSET);
     }
 }

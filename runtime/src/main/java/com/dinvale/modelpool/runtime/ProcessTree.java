@@ -6,8 +6,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,34 +59,6 @@ public final class ProcessTree {
         while (children.hasMoreTokens()) {
             pids.add(Integer.parseInt(children.nextToken()));
         }
-    }
-
-    /** Returns the regular files below {@code directory} that a process or its descendants have open or mapped. */
-    static Set<Path> listFilesInUse(long pid, Path directory) {
-        List<Integer> pids = new ArrayList<>(listDescendants(pid));
-        pids.add((int) pid);
-        return listFilesInUse(pids, directory);
-    }
-
-    static Set<Path> listFilesInUse(List<Integer> pids, Path directory) {
-        Set<Path> files = new HashSet<>();
-        pids.forEach(pid -> addFilesInUse(pid, files));
-        files.removeIf(file -> !file.startsWith(directory) || !Files.isRegularFile(file));
-        return files;
-    }
-
-    private static void addFilesInUse(long pid, Set<Path> files) {
-        for (File link : Objects.requireNonNullElse(new File(getDirectory(pid), "fd").listFiles(), new File[0])) {
-            try {
-                files.add(Files.readSymbolicLink(link.toPath()));
-            } catch (IOException expected) {
-                // The descriptor has been closed.
-            }
-        }
-        readFile(pid, "maps")
-                .lines()
-                .filter(line -> line.contains("/"))
-                .forEach(line -> files.add(Path.of(line.substring(line.indexOf('/')))));
     }
 
     /** Visits each id once. What is started meanwhile inherits from its creator, so the listing repeats until none is new. */

@@ -60,7 +60,8 @@ final class Program {
             Path homeDirectory,
             Path socket,
             int slotCount,
-            long limitBytes)
+            long limitBytes,
+            boolean mayOpenFilesForWriting)
             throws IOException {
         this.limitBytes = limitBytes;
         Linux.adoptOrphans();
@@ -82,6 +83,7 @@ final class Program {
         environment.putAll(manifest.environment());
         environment.put("MODELPOOL_SOCKET", socket.toString());
         environment.put("MODELPOOL_SLOTS", Integer.toString(slotCount));
+        Capabilities.dropCapabilities(mayOpenFilesForWriting);
         SecretFiles.denyAccess();
         ProtectedFiles.denyChanges(homeDirectory.resolve(".."));
         // This process must outlive the worker in order to kill the tree.

@@ -38,7 +38,8 @@ final class ProgramModel implements Model {
     private final AtomicLong requestCount = new AtomicLong();
 
     /** Returns once the program is ready. The worker bounds that time. */
-    ProgramModel(Path manifestFile, LoadRequest request) throws IOException {
+    ProgramModel(UnpackedArchive archive, LoadRequest request) throws IOException {
+        Path manifestFile = archive.findFile(ProgramManifest.FILE_NAME);
         ProgramManifest manifest = ProgramManifest.readManifest(manifestFile);
         // A socket's path is limited to 107 bytes, which a data directory may exceed. Landlock lets the program
         // follow the links of this thread only.
@@ -51,7 +52,8 @@ final class ProgramModel implements Model {
                 request.directory().resolve("home"),
                 socket,
                 request.slotCount(),
-                request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES);
+                request.memoryBytes() + ModelProtocol.RUNTIME_HEADROOM_BYTES,
+                archive.allowsOpenForWriting());
         modelPath =
                 "/v2/models/" + URLEncoder.encode(manifest.modelName(), UTF_8).replace("+", "%20");
         while (!isReady()) {

@@ -41,6 +41,7 @@ final class UnpackedArchive {
     private static final Set<PosixFilePermission> READ_AND_EXECUTE = PosixFilePermissions.fromString("r-x------");
 
     private final Path directory;
+    private final WriteDetection writeDetection;
     private final ArchiveVerifier verifier;
 
     /** The disk has no room for the files. */
@@ -55,8 +56,13 @@ final class UnpackedArchive {
         }
     }
 
+    /** The load may have read pages from the disk that were evicted again before their verification. */
+    static final class FilesEvictedException extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     /** {@code directory} must not exist. */
-    UnpackedArchive(Path archive, Path directory, long memoryBytes) throws IOException {
+    UnpackedArchive(Path archive, Path directory, long memoryBytes, boolean hasProgram) throws IOException {
         long neededBytes = 0;
         try (ZipFile zip = new ZipFile(archive.toFile())) {
             checkLimits(zip, memoryBytes);
@@ -68,8 +74,11 @@ final class UnpackedArchive {
                 extractEntry(zip, entries.next());
             }
             protectFiles();
-            verifier = new ArchiveVerifier(this.directory, memoryBytes);
+            writeDetection = WriteDetection.selectMethod(
+                    directory.resolveSibling("write-probe"), hasProgram && Capabilities.canOverrideFileModes());
+            verifier = new ArchiveVerifier(this.directory, writeDetection, memoryBytes);
             checkContents(zip);
+            verifier.beginLoad(!hasProgram);
         } catch (ZipException e) {
             throw new InvalidInputException("the artifact is not a valid ZIP archive: " + e.getMessage(), e);
         } catch (IOException e) {
@@ -131,13 +140,17 @@ final class UnpackedArchive {
     private static void copyBytes(ZipEntry entry, InputStream input, OutputStream output) throws IOException {
         byte[] buffer = new byte[BUFFER_BYTES];
         long remainingBytes = entry.getSize();
-        for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
+        for (int byteCount; (byteCount = input.readNBytes(buffer, 0, BUFFER_BYTES)) > 0; ) {
             remainingBytes -= byteCount;
             if (remainingBytes < 0) {
                 throw new ZipException(
                         "entry '" + entry.getName() + "' exceeds its size of " + entry.getSize() + " bytes");
             }
-            output.write(buffer, 0, byteCount);
+            // A larger write creates a large folio. Compaction unmaps those to split them, which looks like an
+            // eviction.
+            for (int offset = 0; offset < byteCount; offset += PageTable.PAGE_BYTES) {
+                output.write(buffer, offset, Math.min(PageTable.PAGE_BYTES, byteCount - offset));
+            }
         }
     }
 
@@ -193,8 +206,18 @@ final class UnpackedArchive {
     }
 
     /** Must follow the model's load. */
-    void finishLoad() throws IOException {
+    void finishLoad() {
         verifier.finishLoad();
+    }
+
+    /** Returns whether a file that is opened for writing, as SQLite does if it may, still counts as unchanged. */
+    boolean allowsOpenForWriting() {
+        return writeDetection != WriteDetection.LEASE;
+    }
+
+    /** Returns how much the verification adds to the resident size of this process. */
+    long sumMappedBytes() {
+        return verifier.sumMappedBytes();
     }
 
     boolean hasChanged() {

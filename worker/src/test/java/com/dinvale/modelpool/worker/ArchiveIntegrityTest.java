@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,8 +63,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
 
         runCommand("cat data/weights");
 
-        String status = ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "status");
-        assertThat(ProcessTree.parseBytes(status, "VmLck")).isPositive();
+        assertThat(readLockedBytes()).isPositive();
     }
 
     /** SQLite opens a database for writing if it may, and else for reading. */
@@ -176,7 +176,6 @@ class ArchiveIntegrityTest extends ProgramFixture {
 
     @Test
     @EnabledIf("canMountImages")
-    @ExpectedFailure(journal = "bug-unpacked-file-changed.md", message = "bytes that the load has read")
     void diskThatReturnsOtherBytesOnceDuringTheLoadGivesNoWrongResult() throws IOException {
         mountImage();
         Path trigger = directory.resolve("disk/run/1/home/trigger");
@@ -191,6 +190,50 @@ class ArchiveIntegrityTest extends ProgramFixture {
         assertThat(listTexts(sendCommand("cat $HOME/read")))
                 .as("bytes that the load has read")
                 .doesNotContain("modified");
+        assertThat(worker.waitForFailure().getKind()).isEqualTo(ReplicaFailure.Kind.FETCH_FAILED);
+    }
+
+    @Test
+    @EnabledIf("canMountImages")
+    void leasesDetectAMappedWriteOnTmpfs() throws IOException {
+        Path mountPoint = Files.createDirectory(directory.resolve("disk"));
+        assumeTrue(runScript("mount -t tmpfs -o size=32m tmpfs " + mountPoint), "mounting a tmpfs needs root");
+        worker.close();
+        worker = new WorkerFixture(mountPoint, 1);
+        loadProgram("");
+        assertThat(runCommand("cat <>data/weights || cat data/weights")).isEqualTo("approved");
+
+        Path file = mountPoint.resolve("run/1/files/top/data/weights");
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            channel.map(FileChannel.MapMode.READ_WRITE, 0, 8).load().put(UTF_8.encode("modified"));
+
+            assertThat(sendCommand("cat data/weights").join().outputs()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledIf("canMountImages")
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void requestWithAnEvictionInEveryRunNeedsTwoEqualResults(boolean equalResults) throws IOException {
+        mountImage();
+        worker.loadModel(createModelWithTable("exec 3<table; mkfifo $HOME/start $HOME/result"));
+        Path home = directory.resolve("disk/run/1/home");
+
+        CompletableFuture<Reply> reply = sendCommand("cat $HOME/start $HOME/result");
+        for (int runIndex = 0; runIndex < 3; runIndex++) {
+            Files.writeString(home.resolve("start"), "");
+            replaceDiskBytes("approved", "modified");
+            replaceDiskBytes("modified", "approved");
+            Files.writeString(home.resolve("result"), equalResults ? "result" : "result " + runIndex);
+        }
+
+        assertThat(listTexts(reply)).isEqualTo(equalResults ? List.of("result") : List.of());
+    }
+
+    private long readLockedBytes() {
+        return ProcessTree.parseBytes(
+                ProcessTree.readFile(worker.listProcesses().getFirst().pid(), "status"), "VmLck");
     }
 
     private String readMappings() {
@@ -211,7 +254,7 @@ class ArchiveIntegrityTest extends ProgramFixture {
         }
 
         assertThat(runCommand("printf served")).isEqualTo("served");
-        assertThat(readMappings()).doesNotContain("files/data/weights");
+        assertThat(readLockedBytes()).isZero();
     }
 
     @Test
@@ -249,16 +292,14 @@ class ArchiveIntegrityTest extends ProgramFixture {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-directory-scan-stalls-replica.md", message = "whether the file was verified")
+    @ExpectedFailure(journal = "bug-directory-scan-stalls-replica.md", message = "bytes of files in use")
     void readByAnUnrelatedProcessCausesNoVerification() throws IOException {
         worker.loadModel(createModelWithTable("true"));
 
         assertThat(directory.resolve("run/1/files/data/weights")).hasContent("approved");
         runCommand("true");
 
-        assertThat(readMappings().contains("files/data/weights"))
-                .as("whether the file was verified")
-                .isFalse();
+        assertThat(readLockedBytes()).as("bytes of files in use").isZero();
     }
 
     @Test

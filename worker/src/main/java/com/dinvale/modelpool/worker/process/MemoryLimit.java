@@ -23,7 +23,7 @@ final class MemoryLimit {
     private final long pid;
     private final long memoryBytes;
     private final long baseBytes;
-    private final long baseResidentBytes;
+    private long baseResidentBytes;
     private long inputBytes;
     private long reserveBytes;
 
@@ -62,8 +62,12 @@ final class MemoryLimit {
         Files.writeString(Path.of("/proc/" + pid + "/oom_score_adj"), Integer.toString(score));
     }
 
-    /** Removes the allowance for the load, and adds {@code jvmReserveBytes}. Returns false if the loaded model exceeds its limit. */
-    boolean finishLoad(long jvmReserveBytes) {
+    /**
+     * Removes the allowance for the load, and adds {@code jvmReserveBytes}. Returns false if the loaded model exceeds its
+     * limit. The runtime has mapped {@code archiveBytes} of files for their verification.
+     */
+    boolean finishLoad(long jvmReserveBytes, long archiveBytes) {
+        baseResidentBytes += archiveBytes;
         reserveBytes = jvmReserveBytes;
         Linux.setDataLimit(pid, getLimitBytes());
         return ProcessTree.parseBytes(ProcessTree.readFile(pid, "status"), "VmData") <= getLimitBytes() - reserveBytes;

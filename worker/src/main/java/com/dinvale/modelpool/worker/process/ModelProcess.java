@@ -202,19 +202,25 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
                         ReplicaFailure.Kind.FETCH_FAILED,
                         "the disk is full: the archive unpacks to " + neededBytes + " bytes");
             }
+            case ModelProtocol.FILES_EVICTED ->
+                reportFailure(
+                        ReplicaFailure.Kind.FETCH_FAILED,
+                        "the archive's files were evicted from memory during the load, so what it has read is not"
+                                + " verified; raise the model's memory and the worker's RLIMIT_MEMLOCK");
             default -> reportFailure(ReplicaFailure.Kind.LOAD_FAILED, body.toString(UTF_8));
         }
     }
 
     private void onLoaded(ModelConnection connection, ByteBuf body) throws IOException {
         long warmUpNanos = body.readLong();
+        long archiveBytes = body.readLong();
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
         if (reportChangedArtifact()) {
             return;
         }
-        if (!Objects.requireNonNull(memoryLimit).finishLoad(jvmReserveBytes)) {
+        if (!Objects.requireNonNull(memoryLimit).finishLoad(jvmReserveBytes, archiveBytes)) {
             reportExcessMemory();
             return;
         }
