@@ -3,6 +3,7 @@ package com.dinvale.modelpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.NodeRole;
+import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.client.admin.AdminReply;
 import com.dinvale.modelpool.launcher.ClusterNode;
@@ -24,12 +25,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -70,6 +73,7 @@ class ControllerRandomFaultsTest {
     private CounterClients clients;
     private List<String> memberIds;
     private String backup;
+    private Fault lastFault;
 
     @Test
     void acknowledgedChangesSurviveAndTheGroupServesAgain() throws IOException {
@@ -126,6 +130,7 @@ class ControllerRandomFaultsTest {
     }
 
     private void injectFault(Fault fault) throws IOException {
+        lastFault = fault;
         switch (fault) {
             case LAGGING_MINORITY -> restartMinority(WRITES_PER_SNAPSHOT);
             case RESTARTED_MINORITY -> restartMinority(random.nextInt(10));
@@ -368,10 +373,19 @@ class ControllerRandomFaultsTest {
     }
 
     private void waitUntilReady(String id) {
-        TestCluster.waitUntil(id + " to be ready", () -> {
-            clients.checkClients();
-            return fixture.describeMember(id).path("cause").asString().isEmpty();
-        });
+        AtomicReference<JsonNode> member = new AtomicReference<>();
+        try {
+            TestCluster.waitUntil(id + " to be ready", () -> {
+                clients.checkClients();
+                member.set(fixture.describeMember(id));
+                return member.get().path("cause").asString().isEmpty();
+            });
+        } catch (OperationFailedException e) {
+            throw new AssertionError(
+                    "after " + lastFault + ", " + member + "; "
+                            + fixture.getProcesses(id).readLogTail(id),
+                    e);
+        }
     }
 
     /** Keeps a copy of the disk, which replaces a random earlier copy once there are enough. */

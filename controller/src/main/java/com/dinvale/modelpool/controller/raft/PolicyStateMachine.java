@@ -31,6 +31,9 @@ final class PolicyStateMachine extends BaseStateMachine {
     private Path snapshotDirectory = Path.of("");
     private volatile ReplicatedState state;
     private volatile @Nullable Throwable logFailure;
+    private volatile boolean reloading;
+    /** The thread that applies entries, from the end of its {@link #reinitialize} to its next call. */
+    private volatile @Nullable Thread reloadThread;
 
     PolicyStateMachine(ControllerState initialState) {
         state = ReplicatedState.parseState(initialState);
@@ -92,6 +95,22 @@ final class PolicyStateMachine extends BaseStateMachine {
                             }
                         },
                         IOException.class);
+        reloadThread = reloading ? Thread.currentThread() : null;
+    }
+
+    /** Ratis ends a reload after {@link #reinitialize} has returned, and then calls this to decide on a snapshot. */
+    @Override
+    public TermIndex getLastAppliedTermIndex() {
+        if (Thread.currentThread().equals(reloadThread)) {
+            reloadThread = null;
+            reloading = false;
+        }
+        return super.getLastAppliedTermIndex();
+    }
+
+    /** Returns whether a snapshot has been received whole, and Ratis has not yet finished loading it. */
+    boolean isReloading() {
+        return reloading;
     }
 
     /**
@@ -121,6 +140,7 @@ final class PolicyStateMachine extends BaseStateMachine {
 
     @Override
     public void pause() {
+        reloading = true;
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }

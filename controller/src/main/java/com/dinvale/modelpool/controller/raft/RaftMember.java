@@ -61,6 +61,7 @@ public final class RaftMember implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
     private final DiskMonitor monitor;
+    private final Object installationLock = new Object();
     private volatile long lastAppendNanos = System.nanoTime();
     /** A term in which the disk has stalled. This member has ended it, and does not resume it. */
     private volatile long abandonedTerm;
@@ -253,7 +254,27 @@ public final class RaftMember implements AutoCloseable {
         if (request.getKind() == PeerRequest.Kind.APPEND_ENTRIES) {
             lastAppendNanos = System.nanoTime();
         }
-        return LinkRpc.serveRequest(server, request);
+        return request.getKind() == PeerRequest.Kind.INSTALL_SNAPSHOT
+                ? installSnapshot(request)
+                : LinkRpc.serveRequest(server, request);
+    }
+
+    /** Ratis would never load a snapshot that it installs during the load of another. The leader repeats a refused one. */
+    private ByteString installSnapshot(PeerRequest request) {
+        synchronized (installationLock) {
+            if (stateMachine.isReloading()) {
+                throw new OperationFailedException("the previous snapshot is still being loaded");
+            }
+            try {
+                return LinkRpc.serveRequest(server, request);
+            } catch (RuntimeException e) {
+                if (stateMachine.isReloading()) {
+                    // The state machine is paused, and only a restart is certain to resume it.
+                    stateMachine.notifyLogFailed(e, null);
+                }
+                throw e;
+            }
+        }
     }
 
     /** Completes with the log index once {@code command} is applied here. After a failure, the outcome is unknown. */
