@@ -28,16 +28,11 @@ public final class SlotEstimate {
     private long offeredCount;
     private long shortfallCount;
     private boolean shortfallSeen;
-    /** The first and the last of the capacity refusals that have followed one another within a second. */
-    private long firstRefusalNanos;
-
-    private long lastRefusalNanos;
 
     SlotEstimate(long nowNanos) {
         serviceSampleNanos = nowNanos;
         periodStartNanos = nowNanos;
         correctionNanos = nowNanos;
-        lastRefusalNanos = nowNanos - SECOND;
     }
 
     /** Square-root staffing: the headroom that keeps queueing rare shrinks, relative to the load, as the load grows. */
@@ -92,21 +87,18 @@ public final class SlotEstimate {
         return suppliedSlots < getRequiredSlots();
     }
 
-    /** Follows a gateway's mean service time, slowly upward unless requests have been refused for longer than a stall explains. */
+    /** Follows a gateway's mean service time, slowly upward. */
     void recordDemand(ModelDemand demand, long nowNanos) {
         serviceTimes.addSamples(demand.getServiceMicrosList());
         offeredCount += demand.getOfferedCount();
         shortfallCount += (long) demand.getCapacityRefusalCount() + demand.getFallbackCount();
-        firstRefusalNanos = nowNanos - lastRefusalNanos < SECOND ? firstRefusalNanos : nowNanos;
-        lastRefusalNanos = demand.getCapacityRefusalCount() > 0 ? nowNanos : lastRefusalNanos;
         if (demand.getServiceNanos() > 0) {
-            double riseSeconds = lastRefusalNanos - firstRefusalNanos >= SECOND ? 1 : DEMAND.serviceRiseSeconds();
             double seconds = Math.min(1, (double) (nowNanos - serviceSampleNanos) / SECOND);
             long differenceNanos =
                     Math.min(demand.getServiceNanos(), DEMAND.maxServiceFactor() * serviceNanos) - serviceNanos;
             serviceNanos += serviceNanos == 0
                     ? demand.getServiceNanos()
-                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? riseSeconds : 1));
+                    : (long) (differenceNanos * seconds / (differenceNanos > 0 ? DEMAND.serviceRiseSeconds() : 1));
             serviceSampleNanos = nowNanos;
         }
     }
