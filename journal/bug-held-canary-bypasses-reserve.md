@@ -9,6 +9,9 @@
 **Fix:** The worker starts such an attempt while a repetition would still be timely, or refuses it, and then the serving version gets it.
 Where no repetition fits the deadline, the attempt starts only on an idle slot.
 
-**No fix is possible** for such a request that is running on the canary when the surge begins: a canary has no reserve, and the remaining time is below the service time.
+A request that was running on the canary when the surge began still missed its deadline, which was first thought unavoidable. Its repetition now starts
+one and a half service times before the deadline, if that is earlier than half of it. One service time and a reply timeout failed two of eight cases.
 
-**Test:** `RolloutCapacityTest.heldCanaryWithoutASlotLeavesItsShareToTheReserve`.
+**Cost:** A model that needs over a third of its deadline may start the canary's share twice. From two thirds, both start together, and the proven version may answer first.
+
+**Test:** `RolloutCapacityTest.heldCanaryWithoutASlotLeavesItsShareToTheReserve`, `requestThatRunsOnACanaryWhenASurgeBeginsMeetsItsDeadline`.

@@ -9,6 +9,7 @@
 **Fix:** Attempts without an outcome count only after an error, because blocked attempts may then hold the slots. Otherwise the rollout waits, and says how many got no slot.
 Subtracting only those that had ended still halted a saturated model's rollout.
 
-**Open:** the rollout waits until a shared slot is free, and one timeout meanwhile can still halt it. Letting the canary use its predecessor's share was not tried.
+The rollout then waited for the end of the surge. A replica without a share now borrows what the other replicas of its model leave unused on that worker. It ranks below every reserve,
+so a bad canary takes nothing from one. A canary still waits while reserves use all of the slots.
 
-**Test:** `RolloutCapacityTest.canaryWithoutASlotWaitsForTheEndOfTheSurge`; `rolloutCompletesWhileEverySharedSlotIsBusy` is expected to fail.
+**Test:** `RolloutCapacityTest.canaryWithoutASlotWaitsForTheEndOfTheSurge`, `rolloutCompletesWhileEverySharedSlotIsBusy`, `oneTimeoutDoesNotHaltACanaryThatGetsNoSlot`.

@@ -117,8 +117,7 @@ final class Attempt<P> {
         stopNanos = deadlineNanos;
         trial = model.getExecutionNanos() > deadlineNanos - sentNanos;
         if (unproven && route.hedging && route.replicas.hasAlternative(replica, call.criteria)) {
-            // However well it computes, the version may be too slow for the deadline.
-            unprovenTimer = model.gateway.scheduler.schedule((deadlineNanos - sentNanos) / 2, () -> {
+            unprovenTimer = model.gateway.scheduler.schedule(computeRepeatDelayNanos(deadlineNanos - sentNanos), () -> {
                 if (isPending()) {
                     markOverdue();
                 }
@@ -130,6 +129,13 @@ final class Attempt<P> {
         } else {
             setTimeout(transferNanos + model.getReplyTimeoutNanos(), this::onStartOverdue);
         }
+    }
+
+    /** An unproven version may be too slow, or lose its shared slot, so a proven one starts while it can still meet the deadline. */
+    private long computeRepeatDelayNanos(long remainingNanos) {
+        // A reserved share may start late or be preempted, so the repetition gets half of a service time more.
+        long slackNanos = remainingNanos - model.serviceTime.getUpperBoundNanos() * 3 / 2;
+        return Math.max(0, Math.min(remainingNanos / 2, slackNanos));
     }
 
     /** The inputs may wait behind those of other attempts. */

@@ -37,7 +37,8 @@ final class SlotOrder<P> {
         return switch (replica.usage.getClaim()) {
             case OVERDUE -> 0;
             case WITHIN_RESERVE -> 1 + getPriorityRank(replica);
-            case BEYOND_RESERVE -> 1 + PRIORITY_COUNT + getPriorityRank(replica);
+            case BORROWED -> 1 + PRIORITY_COUNT + getPriorityRank(replica);
+            case BEYOND_RESERVE -> 1 + 2 * PRIORITY_COUNT + getPriorityRank(replica);
         };
     }
 

@@ -190,7 +190,10 @@ public final class SlotScheduler<P> {
         // Waiting attempts whose rank has risen since the last event go first.
         assignSlots();
         Slot<P> slot = order.findAvailableSlot(replica, attempt.acceptsSharedSlot());
-        if (attempt.dispatch.getMaxWaitNanos() < 0 && slot != null && slot.occupant != null) {
+        if (attempt.dispatch.getMaxWaitNanos() < 0
+                && slot != null
+                && slot.occupant != null
+                && replica.usage.getClaim() != SlotUsage.Claim.BORROWED) {
             // The two may have to take turns, for which the attempt has no time.
             slot = null;
         }
@@ -276,10 +279,24 @@ public final class SlotScheduler<P> {
         for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
             SlotReplica<P> replica = replicas.get(index);
             replica.usage.charge(elapsedNanos, table.countSharedSlotsOf(replica), replica.isWaitingForSharedSlot());
+            chargeModel(replica, elapsedNanos);
         }
         for (int index = 0; elapsedNanos > 0 && index < replicas.size(); index++) {
             discardExpiredSlotTime(replicas.get(index));
         }
+    }
+
+    private void chargeModel(SlotReplica<P> replica, long elapsedNanos) {
+        double share = 0;
+        int slotCount = 0;
+        for (int index = 0; replica.getReservedShare() == 0 && index < replicas.size(); index++) {
+            SlotReplica<P> other = replicas.get(index);
+            if (other.model.equals(replica.model)) {
+                share += other.getReservedShare();
+                slotCount += table.countSharedSlotsOf(other);
+            }
+        }
+        replica.usage.chargeModel(elapsedNanos, share, slotCount);
     }
 
     private void discardExpiredSlotTime(SlotReplica<P> replica) {

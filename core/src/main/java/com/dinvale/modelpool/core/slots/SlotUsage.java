@@ -7,6 +7,8 @@ final class SlotUsage {
         /** It is within its reserve, and has nevertheless waited for more than a quantum. */
         OVERDUE,
         WITHIN_RESERVE,
+        /** It has no share, and is within what the other replicas of its model leave of theirs. */
+        BORROWED,
         BEYOND_RESERVE
     }
 
@@ -20,6 +22,9 @@ final class SlotUsage {
 
     /** Share that the replica has not received while it had attempts waiting; negative if it is ahead. */
     private double lagNanos;
+
+    /** Share that the model's replicas together have not used; negative if they have used more. */
+    private double modelCreditNanos;
 
     /** Slot time. Only its differences among the replicas of one priority count. */
     private long recentNanos;
@@ -54,6 +59,14 @@ final class SlotUsage {
         recentNanos += elapsedNanos * slotCount;
     }
 
+    /** Accounts for {@code elapsedNanos} in which all replicas of the model had {@code modelShare}, and held {@code slotCount} shared slots. */
+    void chargeModel(long elapsedNanos, double modelShare, int slotCount) {
+        modelCreditNanos = Math.clamp(
+                modelCreditNanos + (modelShare - slotCount) * elapsedNanos,
+                -2 * modelShare * limits.quantumNanos(),
+                modelShare * limits.creditWindowNanos());
+    }
+
     /** Returns the slot time that is too old to count; it must be discarded for all replicas of the priority. */
     long getExpiredNanos() {
         return recentNanos - limits.usageWindowNanos();
@@ -64,6 +77,9 @@ final class SlotUsage {
     }
 
     Claim getClaim() {
+        if (share == 0 && modelCreditNanos > 0) {
+            return Claim.BORROWED;
+        }
         if (share == 0 || creditNanos < 0) {
             return Claim.BEYOND_RESERVE;
         }

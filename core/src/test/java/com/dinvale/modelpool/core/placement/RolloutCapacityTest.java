@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.Scheduler;
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
+import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.testing.ExpectedFailure;
@@ -12,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new version takes no capacity from the reserves and the demand that come before it. */
 class RolloutCapacityTest {
@@ -152,9 +154,8 @@ class RolloutCapacityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-starved-canary-halts-good-version.md", message = "the phase during the surge")
     void rolloutCompletesWhileEverySharedSlotIsBusy() {
-        startModel(Priority.BULK);
+        List<Reply> replies = startModel(Priority.BULK);
         startSurge();
 
         pool.startRollout("model", "model.1");
@@ -163,5 +164,49 @@ class RolloutCapacityTest {
         assertThat(pool.describeModel("model").rollout().phase())
                 .as("the phase during the surge")
                 .isEqualTo("complete");
+        assertThat(replies).filteredOn(reply -> !reply.isSuccess()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-starved-canary-halts-good-version.md", message = "halted")
+    void oneTimeoutDoesNotHaltACanaryThatGetsNoSlot() {
+        pool.addWorkers(3, SimulatedPool.createSpec(2, 1024, 3));
+        pool.addModels(pool.createModel("model", Priority.BULK, 100, 30, 1, 1));
+        pool.waitUntilSettled();
+        pool.startRollout("model", "model.1");
+        pool.advanceUntil(() -> pool.countReady("model", "model.1") > 0);
+
+        for (int second = 0; second < 40; second++) {
+            DemandReport.Builder report = DemandReport.newBuilder();
+            report.addModelsBuilder()
+                    .setModel("model")
+                    .setOfferedCount(1)
+                    .addDigestsBuilder()
+                    .setDigest("model.1")
+                    .setAttemptCount(1)
+                    .setTimeoutCount(second == 0 ? 1 : 0)
+                    .setStarvedCount(second == 0 ? 0 : 1);
+            pool.planner.onDemandReport("gateway-0", report.build());
+            pool.advanceSeconds(1);
+        }
+
+        assertThat(pool.describeModel("model").rollout().phase()).isEqualTo("canary");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {10, 10.25, 10.5, 10.75, 11, 11.25, 11.5, 11.75})
+    void requestThatRunsOnACanaryWhenASurgeBeginsMeetsItsDeadline(double surgeStartSeconds) {
+        List<Reply> replies = startModel(Priority.BULK);
+        pool.updateModel(
+                "model",
+                model -> model.addApproved(ApprovedArtifact.newBuilder().setDigest("model.1"))
+                        .setCanaryDigest("model.1")
+                        .setCanaryPercent(50));
+        pool.advanceSeconds(surgeStartSeconds);
+
+        startSurge();
+        pool.advanceSeconds(5);
+
+        assertThat(replies).filteredOn(reply -> !reply.isSuccess()).isEmpty();
     }
 }
