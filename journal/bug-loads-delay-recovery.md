@@ -9,8 +9,18 @@ that second's receipts missed.
 **Cause:** A copy of 2 GiB takes 46 CPU seconds, and process starts share the same CPUs. The planner follows a rising service
 time only slowly, so that a stall starts no loads.
 
-**Fix:** Open, and not attempted. Prefetching and standby replicas avoid most of these loads.
+**What the planner can change**, in virtual time with the measured costs:
 
-**Test:** `SlowLoadsTest`, expected to fail. It takes the measured costs as inputs, so cheaper copies or starts must be
-entered there. It shows neither the missed receipts nor the small model's refusals:
-with service times doubled during the loads, that model still got over 99% of its results in every second.
+| Case | Measured | Work that the CPUs and links must do |
+|---|---|---|
+| 40 lost critical replicas, 7 starts a second | 9.1 s | 5.6 s of starts, then 3.5 s of fetch and load |
+| Surge on empty disks, known service time | Under 28.8 s | 27.8 s for one fetch, copy and load |
+| The same for a model that has never loaded | 55.6 s | Twice that: the first replicas show that the default estimate of 50 ms is half of the service time |
+
+The first two are at their floor, so only cheaper starts and copies, prefetching or standby replicas shorten them. Avoiding the third would take evictions for a demand that is not known.
+
+**Tried, and reverted:** following a rising service time within 1 s once requests have been refused for 1 s (the commit "Try to follow a rising service time quickly while requests are refused").
+With requests three or five times as slow beside a load, the small models' failures fell only from 235 to 218, from 737 to 660 and from 648 to 537, because their new replicas must load too.
+It would also undo the [protection against stalls](placement-demand.md#what-a-stall-did).
+
+**Test:** `SlowLoadsTest`. Two tests check the floors, and three are expected to fail. It takes the measured costs as inputs, and does not show the missed receipts.

@@ -10,4 +10,4 @@ loaded a replica on a third worker, and 0.6 s later unpinned the one that had su
 
 **Fix:** A release also keeps a replica count that has become whole. Otherwise the plan is dropped, and made again from the new layout.
 
-**Test:** `SimulationTest.restartOfAWorkerUnpinsNoReplicaOnAnother`.
+**Tests:** `MigrationPlanTest`, `SimulationTest.restartOfAWorkerUnpinsNoReplicaOnAnother`.

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests for models without a reserve, through production routers, in virtual time. */
@@ -90,6 +91,19 @@ class ColdStartTest {
         pool.addWorkers(1, SimulatedPool.createSpec(2, 3072, 1));
         pool.advanceSeconds(0.3);
         assertThat(sendRequest("cold").status()).isEqualTo("OK");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"no worker, MODEL_LOADING", "load, MODEL_FAILED", "fetch, MODEL_FAILED"})
+    void firstRequestEndsOnceTheFailureIsKnown(String failure, String expectedStatus) {
+        startPool(failure.equals("no worker") ? 0 : 3, 3, createModel("cold"));
+        pool.loadNanos = 500_000_000;
+        (failure.equals("fetch") ? pool.unfetchableDigests : pool.unloadableDigests).add("cold.0");
+
+        Reply first = sendRequest("cold");
+
+        assertThat(first.status()).isEqualTo(expectedStatus);
+        assertThat(first.latencyNanos()).isLessThan(3 * pool.loadNanos + PROMPT_NANOS);
     }
 
     @Test

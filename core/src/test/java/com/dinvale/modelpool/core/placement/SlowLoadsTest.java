@@ -12,15 +12,40 @@ class SlowLoadsTest {
 
     private final SimulatedPool pool = new SimulatedPool(1);
 
-    @Test
-    @ExpectedFailure(journal = JOURNAL, message = "seconds until the reserve is whole")
-    void reserveIsWholeWithinFiveSecondsWhenStartsShareFewCpus() {
+    private double measureReserveRecoverySeconds() {
         pool.addWorkers(400, SimulatedPool.createSpec(2, 3072, 3));
         pool.addModels(pool.createModel("critical", Priority.CRITICAL, 512, 30, 160, 160));
         pool.waitUntilSettled();
         pool.startRate = 100 / 14.0;
         pool.listHolders("critical").subList(0, 40).forEach(SimulatedWorker::kill);
-        assertThat(pool.advanceUntil(() -> pool.isReserveSatisfied("critical")))
+        return pool.advanceUntil(() -> pool.isReserveSatisfied("critical"));
+    }
+
+    private double measureSurgeSeconds(int standbyCount) {
+        pool.addWorkers(20, SimulatedPool.createSpec(2, 3072, 3));
+        pool.addModels(pool.createModel("large", Priority.BULK, 2048, 100, 0, 0).setStandbyReplicas(standbyCount));
+        pool.waitUntilSettled();
+        // A copy of 2 GiB takes 46 CPU seconds, on two CPUs.
+        pool.loadNanosPerByte = 23e9 / (2048L << 20);
+        pool.ratesByModel.put("large", 200.0);
+        return pool.advanceUntil(() -> pool.countReachableSlots("large") >= 20);
+    }
+
+    @Test
+    void reserveWaitsOnlyForItsStartsAndOneLoad() {
+        assertThat(measureReserveRecoverySeconds()).isLessThan(40 / pool.startRate + pool.loadNanos / 1e9 + 1);
+    }
+
+    @Test
+    void surgeOfAModelWithAKnownServiceTimeWaitsForOneLoad() {
+        double fetchSeconds = (2048L << 20) / SimulatedPool.LINK_BYTES_PER_NANO / 1e9;
+        assertThat(measureSurgeSeconds(1)).isLessThan(fetchSeconds + 23 + pool.loadNanos / 1e9 + 1);
+    }
+
+    @Test
+    @ExpectedFailure(journal = JOURNAL, message = "seconds until the reserve is whole")
+    void reserveIsWholeWithinFiveSecondsWhenStartsShareFewCpus() {
+        assertThat(measureReserveRecoverySeconds())
                 .as("seconds until the reserve is whole")
                 .isLessThan(5);
     }
@@ -28,14 +53,31 @@ class SlowLoadsTest {
     @Test
     @ExpectedFailure(journal = JOURNAL, message = "seconds until the surge is served")
     void surgeOnEmptyDisksIsServedWithinTwentySeconds() {
-        pool.addWorkers(20, SimulatedPool.createSpec(2, 3072, 3));
-        pool.addModels(pool.createModel("large", Priority.BULK, 2048, 100, 0, 0));
-        pool.waitUntilSettled();
-        // A copy of 2 GiB takes 46 CPU seconds, on two CPUs.
-        pool.loadNanosPerByte = 23e9 / (2048L << 20);
-        pool.ratesByModel.put("large", 200.0);
-        assertThat(pool.advanceUntil(() -> pool.countReachableSlots("large") >= 20))
+        assertThat(measureSurgeSeconds(0))
                 .as("seconds until the surge is served")
                 .isLessThan(20);
+    }
+
+    @Test
+    @ExpectedFailure(journal = JOURNAL, message = "share of the small models' requests with a result")
+    void smallModelsAreServedWhileLoadsSlowTheirWorkers() {
+        LedgerPool ledger = new LedgerPool(1, 0.25, 15);
+        ledger.prefetch = false;
+        ledger.smallModels.forEach(model -> model.setDeadlineNanos(1_000_000_000));
+        ledger.pool.addGateways(2);
+        ledger.applyModels();
+        SimulatedClient client =
+                new SimulatedClient(ledger.pool, ledger.pool.drawZipfRates(ledger.listSmallNames(), 375, 1.1));
+        ledger.pool.advanceSeconds(20);
+        client.replies.clear();
+
+        ledger.pool.loadingSlowdown = 5;
+        ledger.pool.loadNanosPerByte = 23e9 / (2048L << 20);
+        ledger.pool.ratesByModel.put(LedgerPool.INVOICE, 1250.0);
+        ledger.pool.advanceSeconds(15);
+
+        assertThat(client.computeSuccessRatio())
+                .as("share of the small models' requests with a result")
+                .isEqualTo(1);
     }
 }
