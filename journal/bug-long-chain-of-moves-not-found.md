@@ -15,4 +15,4 @@ All 2,500 seeds pass.
 
 **No fix is possible** for every layout: the problem contains bin packing, and a search must fit in a planning round. Adding a worker helps.
 
-**Test:** those seeds of `RepackingPropertyTest`.
+**Test:** those seeds of `RepackingPropertyTest`, and `RepackingTest.reserveIsPlacedAfterAChainOfSixMoves`. `reserveIsPlacedAfterAChainOfTwelveMoves` is expected to fail.

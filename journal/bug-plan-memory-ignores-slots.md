@@ -6,9 +6,9 @@
 
 **Cause:** `measure` sends one request at a time, and `plan` ignored the slots.
 
-**Fix:** The memory is multiplied by `--slots-per-replica`. Not examined: whether it suffices to unpack an archive, whose
-size a profile lacks.
+**Fix:** The memory is multiplied by `--slots-per-replica`. It could also be too small for the artifact, so the peak that a worker reports is at least the
+artifact's size, and a quarter of the unpacked archive.
 
 **Cost:** The weights are counted once for each slot, because a profile does not separate them from the memory of a request.
 
-**Test:** `PlanCommandTest`.
+**Test:** `PlanCommandTest`, `ProgramResourcesTest.peakCoversTheMemoryThatTheArtifactRequires`.

@@ -28,12 +28,12 @@ import java.util.zip.ZipFile;
  * can lead outside. A directory cannot be sealed without privileges, so it is read-only and watched, and {@link
  * #hasChanged} must be checked before every result.
  */
-final class UnpackedArchive {
+public final class UnpackedArchive {
     /** The index of this many entries fits the heap of a model process. */
     static final int MAX_ENTRY_COUNT = 50_000;
 
     /** The files may take this many times the model's memory on disk. */
-    static final int MAX_SIZE_FACTOR = 4;
+    public static final int MAX_SIZE_FACTOR = 4;
 
     private static final byte[] MAGIC = {'P', 'K', 3, 4};
     private static final int BUFFER_BYTES = 64 << 10;

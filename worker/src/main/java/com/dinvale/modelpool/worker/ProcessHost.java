@@ -12,15 +12,22 @@ import com.dinvale.modelpool.worker.process.CpuIsolation;
 import com.dinvale.modelpool.worker.process.ModelProcess;
 import com.dinvale.modelpool.worker.process.ModelProcesses;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each replica its artifact and its process. The artifact stays leased until the process has exited. */
 final class ProcessHost implements ReplicaHost<ByteBuf> {
     private final WorkerArtifacts artifacts;
     private final ModelProcesses processes;
     private final CpuIsolation isolation;
+    private final boolean fetchDeferred;
 
-    ProcessHost(WorkerArtifacts artifacts, ModelProcesses processes, CpuIsolation isolation) {
+    /** With {@code fetchDeferred}, a fetch begins with the process, when evicted replicas have released their artifacts. */
+    ProcessHost(WorkerArtifacts artifacts, ModelProcesses processes, CpuIsolation isolation, boolean fetchDeferred) {
+        this.fetchDeferred = fetchDeferred;
         this.isolation = isolation;
         this.artifacts = artifacts;
         this.processes = processes;
@@ -44,16 +51,20 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
     @Override
     public Instance<ByteBuf> createInstance(
             ModelPolicy model, ApprovedArtifact artifact, ReplicaClass replicaClass, Events events) {
-        ArtifactLease lease = artifacts.acquire(artifact, model.getPriority());
+        AtomicReference<@Nullable ArtifactLease> lease =
+                new AtomicReference<>(fetchDeferred ? null : artifacts.acquire(artifact, model.getPriority()));
         ModelProcess process = processes.createProcess(model, events, new ArtifactImage() {
             @Override
             public CompletableFuture<VerifiedImage> loadImage() {
-                return lease.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
+                ArtifactLease acquired = Objects.requireNonNullElseGet(
+                        lease.get(), () -> artifacts.acquire(artifact, model.getPriority()));
+                lease.set(acquired);
+                return acquired.loadImage(() -> isolation.registerVerifierThread(model.getPriority()));
             }
 
             @Override
             public long sampleProgress() {
-                return lease.sampleProgress();
+                return Objects.requireNonNull(lease.get()).sampleProgress();
             }
 
             @Override
@@ -63,10 +74,10 @@ final class ProcessHost implements ReplicaHost<ByteBuf> {
 
             @Override
             public void releaseImage() {
-                lease.releaseImage();
+                Objects.requireNonNull(lease.get()).releaseImage();
             }
         });
-        process.getExit().thenRun(lease::release);
+        process.getExit().thenRun(() -> Optional.ofNullable(lease.get()).ifPresent(ArtifactLease::release));
         return process;
     }
 }

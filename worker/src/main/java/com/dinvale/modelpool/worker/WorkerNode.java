@@ -129,6 +129,10 @@ public final class WorkerNode implements RunningNode {
                 .setMachineCpuCount(Runtime.getRuntime().availableProcessors())
                 .setCacheBytes(
                         settings.transfer().cacheEnabled() ? settings.transfer().cacheBytes() : 0)
+                .setMaxArtifactBytes(
+                        settings.transfer().cacheBytes() < settings.memoryBytes()
+                                ? settings.transfer().cacheBytes()
+                                : 0)
                 .setDistinguishesVersions(true)
                 .setAllowsProcessRuntime(settings.allowsProcessRuntime())
                 .setMaxModels(settings.maxModels())
@@ -138,7 +142,7 @@ public final class WorkerNode implements RunningNode {
                 node.id(),
                 spec,
                 loop,
-                new ProcessHost(artifacts, processes, isolation),
+                new ProcessHost(artifacts, processes, isolation, spec.getMaxArtifactBytes() > 0),
                 GatewaySession.PAYLOADS,
                 session);
         metrics = new WorkerMetrics(loop, spec, core);

@@ -4,6 +4,7 @@ import static com.dinvale.modelpool.worker.WorkerFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Completed;
+import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaFailure;
 import com.dinvale.modelpool.testing.ExpectedFailure;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgramResourcesTest extends ProgramFixture {
     /** Gives an allowance of 7,812 KiB. */
@@ -84,6 +87,34 @@ class ProgramResourcesTest extends ProgramFixture {
         waitUntil("three ticks of the watchdog", () -> System.nanoTime() - endNanos > 0);
 
         assertThat(worker.getPeakMemoryBytes("model")).isLessThan(96 << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 32, 32", "48, 0, 48"})
+    void peakCoversTheMemoryThatTheArtifactRequires(long artifactMib, int fileMib, long expectedMib)
+            throws IOException {
+        String table = "0".repeat(fileMib << 20);
+        ModelPolicy.Builder model = createModel(
+                "modelpool.json",
+                "{\"protocol_version\": 1, \"command\": [\"python3\", \"program.py\"]}",
+                "program.py",
+                Path.of("src/test/python/program.py"),
+                "data/weights",
+                "approved",
+                "a",
+                table,
+                "b",
+                table,
+                "c",
+                table,
+                "d",
+                table);
+        model.getApprovedBuilder(0).setSizeBytes(artifactMib << 20);
+        worker.loadModel(model);
+
+        waitUntil("a peak", () -> worker.getPeakMemoryBytes("model") > 0);
+
+        assertThat(worker.getPeakMemoryBytes("model")).isGreaterThanOrEqualTo(expectedMib << 20);
     }
 
     @Test

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit what refuses most requests now: {@code quota}, {@code capacity}, {@code max_replicas}, {@code loading},
  *     {@code load_failures}, {@code no_digest} or {@code none}
- * @param peakMemoryBytes the most that a replica of the serving version has used; 0 if unknown
+ * @param peakMemoryBytes the most that a replica of the serving version has needed of its {@code memory}; 0 if unknown
  * @param serviceSamplesMs evenly spaced quantiles of the service time. Lists of models omit it and {@code serviceTime}
  */
 public record ModelView(

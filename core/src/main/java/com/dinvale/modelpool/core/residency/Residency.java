@@ -19,6 +19,7 @@ import com.dinvale.modelpool.api.proto.ReplicaState;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
+import com.dinvale.modelpool.core.policy.CacheCapacity;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import com.dinvale.modelpool.core.slots.SlotReplica;
 import com.dinvale.modelpool.core.slots.SlotScheduler;
@@ -27,6 +28,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -292,7 +294,7 @@ final class Residency<P> {
         waiting.sort(Comparator.comparingInt((Replica replica) -> -replica.slotReplica.getExclusiveSlotCount())
                 .thenComparingInt(replica -> -replica.replicaClass.getNumber()));
         for (Replica replica : waiting) {
-            if (!reserveProcess(replica)) {
+            if (waitsForCache(replica) || !reserveProcess(replica)) {
                 replicas.values().forEach(other -> other.instance.cancelReload());
                 stopEvictedForPinned();
                 return;
@@ -307,6 +309,18 @@ final class Residency<P> {
                 }
             }
         }
+    }
+
+    /** Returns whether the artifact of {@code waiting} fits the cache only once the evicted replicas have exited. */
+    private boolean waitsForCache(Replica waiting) {
+        return !fitsCache(replica -> replica == waiting || replica.started)
+                && fitsCache(
+                        replica -> replica == waiting || (replica.started && replica.state != ReplicaState.DRAINING));
+    }
+
+    private boolean fitsCache(Predicate<Replica> filter) {
+        return CacheCapacity.fitsCache(
+                spec, () -> replicas.values().stream().filter(filter).map(replica -> replica.artifact));
     }
 
     /** Returns false if the worker's limits leave no room for a further process of {@code replica}. */
@@ -340,7 +354,8 @@ final class Residency<P> {
         remaining.removeIf(replica -> !overdue.contains(replica) && (!replica.started || replica.stopped));
         for (Replica replica : List.copyOf(remaining)) {
             boolean full = remaining.size() > spec.getMaxModels()
-                    || remaining.stream().mapToLong(other -> other.memoryBytes).sum() > spec.getMemoryBytes();
+                    || remaining.stream().mapToLong(other -> other.memoryBytes).sum() > spec.getMemoryBytes()
+                    || !fitsCache(remaining::contains);
             if (full
                     && replica.state == ReplicaState.DRAINING
                     && !replica.critical
@@ -354,6 +369,7 @@ final class Residency<P> {
 
     private final class Replica implements ReplicaHost.Events {
         final ReplicaKey key;
+        final ApprovedArtifact artifact;
         final String runtime;
         final long memoryBytes;
         final long createdNanos = scheduler.getNanos();
@@ -379,6 +395,7 @@ final class Residency<P> {
                             .setRuntime(model.getRuntime())
                             .setMemoryBytes(model.getMemoryBytes())
                             .build());
+            this.artifact = artifact;
             runtime = model.getRuntime();
             memoryBytes = model.getMemoryBytes();
             this.replicaClass = replicaClass;
@@ -443,7 +460,7 @@ final class Residency<P> {
                     .setLoadNanos(loadNanos)
                     .setServiceNanos(listedServiceNanos);
             if (forLeader) {
-                status.setPeakMemoryBytes(peakMemoryBytes)
+                status.setPeakMemoryBytes(peakMemoryBytes == 0 ? 0 : Math.max(peakMemoryBytes, artifact.getSizeBytes()))
                         .setStarting(state == ReplicaState.FETCHING && !processRunning);
             }
             return (loadNanos > 0 ? status.setSignature(signature) : status).build();

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaStatus;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.state.PlacementEvent;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -309,5 +310,45 @@ class RepackingTest {
                                     createModel("critical", 100, 1, 1).build())))
                     .isNull();
         }
+    }
+
+    /** Each model is on a worker one size too large, and the new one needs the largest. */
+    private boolean placeReserveAfterChain(int moveCount) {
+        for (int size = 1; size <= moveCount; size++) {
+            addGroup(
+                    1,
+                    SimulatedPool.createSpec(2, 100L * (size + 1), 1),
+                    createModel("model-" + size, 100L * size, 0, 1));
+        }
+        addGroup(1, SimulatedPool.createSpec(2, 100, 1), createModel("largest", 100L * (moveCount + 1), 0, 1));
+        return Double.isFinite(pool.advanceUntil(() -> pool.isReserveSatisfied("largest")));
+    }
+
+    @Test
+    void reserveIsPlacedAfterAChainOfSixMoves() {
+        assertThat(placeReserveAfterChain(6)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-long-chain-of-moves-not-found.md", message = "the reserve is whole")
+    void reserveIsPlacedAfterAChainOfTwelveMoves() {
+        assertThat(placeReserveAfterChain(12)).as("the reserve is whole").isTrue();
+    }
+
+    /** The other model is a standby replica, which is evicted, or a pinned one, which gives way to a critical reserve. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void criticalReserveGetsRoomInASmallCache(int otherReserveReplicas) {
+        WorkerSpec spec = SimulatedPool.createSpec(2, 1000, 3).toBuilder()
+                .setMaxArtifactBytes(200 << 20)
+                .build();
+        addGroup(1, spec, createModel("critical", 80, 1, 1));
+        addGroup(1, spec, createModel("bulk", 140, 0, otherReserveReplicas).setStandbyReplicas(1));
+
+        listPinnedHolders("critical").getFirst().kill();
+        pool.advanceSeconds(5);
+
+        assertThat(pool.listReady("bulk")).isEmpty();
+        assertThat(pool.isReserveSatisfied("critical")).isTrue();
     }
 }

@@ -11,6 +11,7 @@ import com.dinvale.modelpool.core.residency.ReplicaHost;
 import com.dinvale.modelpool.runtime.ModelProtocol;
 import com.dinvale.modelpool.runtime.ProcessTree;
 import com.dinvale.modelpool.runtime.Signature;
+import com.dinvale.modelpool.runtime.UnpackedArchive;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
@@ -66,6 +67,9 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private @Nullable MemoryLimit memoryLimit;
     private @Nullable RequestRunner runner;
     private final long createdNanos;
+    /** The least {@code memory} with which the archive may be unpacked. */
+    private long minMemoryBytes;
+
     private long reservedNanos;
     private long connectedNanos;
     private long handOverNanos;
@@ -214,6 +218,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
     private void onLoaded(ModelConnection connection, ByteBuf body) throws IOException {
         long warmUpNanos = body.readLong();
         long archiveBytes = body.readLong();
+        minMemoryBytes = Math.ceilDiv(archiveBytes, UnpackedArchive.MAX_SIZE_FACTOR);
         ByteBufInputStream input = new ByteBufInputStream(body);
         ModelProtocol.Suspension suspension = ModelProtocol.Suspension.valueOf(input.readUTF());
         Signature signature = Signature.readFrom(input);
@@ -363,7 +368,7 @@ public final class ModelProcess implements ReplicaHost.Instance<ByteBuf>, ModelC
         String status = child.readStatus();
         long programBytes = child.sampleDescendants();
         if (state == State.READY && memoryLimit != null) {
-            events.onMemoryPeak(Math.max(programBytes, memoryLimit.parsePeakBytes(status)));
+            events.onMemoryPeak(Math.max(minMemoryBytes, Math.max(programBytes, memoryLimit.parsePeakBytes(status))));
         }
         stoppedNanos = ProcessTree.isStopped(status) ? stoppedNanos + elapsedNanos : 0;
         String cause = runner == null ? null : runner.checkRequests();

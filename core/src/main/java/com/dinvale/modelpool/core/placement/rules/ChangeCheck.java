@@ -31,6 +31,7 @@ public final class ChangeCheck {
             ReplicaVersion version = model != null && model.hasTarget()
                     ? model.getRollout().getSafeVersion()
                     : ReplicaVersion.newBuilder()
+                            .setDigest(policy.getActiveDigest())
                             .setMemoryBytes(policy.getMemoryBytes())
                             .build();
             Reserve reserve = Reserve.of(

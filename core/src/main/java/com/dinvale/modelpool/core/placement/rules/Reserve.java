@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement.rules;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ModelPolicy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
@@ -9,6 +10,7 @@ import com.dinvale.modelpool.core.placement.state.ModelState;
 record Reserve(
         String name,
         ReplicaVersion version,
+        ApprovedArtifact artifact,
         int priorityRank,
         boolean critical,
         int replicaCount,
@@ -22,6 +24,7 @@ record Reserve(
         return new Reserve(
                 policy.getName(),
                 version,
+                ModelState.getArtifact(policy, version),
                 ModelState.computePriorityRank(policy),
                 policy.getPriority() == Priority.CRITICAL,
                 ModelState.getReserveReplicas(policy),

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.placement.rules;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
 import com.dinvale.modelpool.api.proto.WorkerSpec;
 import com.dinvale.modelpool.core.placement.state.ClusterState;
@@ -8,6 +9,7 @@ import com.dinvale.modelpool.core.placement.state.Occupancy;
 import com.dinvale.modelpool.core.placement.state.Replica;
 import com.dinvale.modelpool.core.placement.state.Shortfall;
 import com.dinvale.modelpool.core.placement.state.WorkerState;
+import com.dinvale.modelpool.core.policy.CacheCapacity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the pinned replicas and their slots. It records its changes as steps, and can roll them back. */
@@ -57,6 +60,11 @@ final class TrialLayout {
             this.reserve = reserve;
             this.version = version;
             this.counted = counted;
+        }
+
+        ApprovedArtifact getArtifact() {
+            Replica replica = node.occupancy.findByVersion(reserve.name(), version);
+            return replica == null ? reserve.artifact() : replica.getArtifact();
         }
     }
 
@@ -111,7 +119,15 @@ final class TrialLayout {
                 }
             }
             return new Capacity(
-                    freeCount > 0 && freeBytes >= reserve.version().getMemoryBytes(),
+                    freeCount > 0
+                            && freeBytes >= reserve.version().getMemoryBytes()
+                            && CacheCapacity.fitsCache(
+                                    spec,
+                                    () -> Stream.concat(
+                                            Stream.of(reserve.artifact()),
+                                            entries.stream()
+                                                    .filter(entry -> !removed.contains(entry))
+                                                    .map(Entry::getArtifact))),
                     sharedSlots,
                     unreservedSlots,
                     reserve.critical()

@@ -70,7 +70,8 @@ final class VictimSelector {
             missingCount += replica == conflict ? 0 : 1;
         }
         List<Victim> victims = new ArrayList<>(0);
-        if (missingBytes > 0 || missingCount > 0) {
+        List<Replica> selected = new ArrayList<>(conflict == null ? List.of() : List.of(conflict));
+        if (missingBytes > 0 || missingCount > 0 || !fitsCache(occupancy, selected, null)) {
             for (Replica replica : occupancy.getReplicas()) {
                 if (replica != conflict && isEvictable(replica)) {
                     victims.add(new Victim(replica, computeCost(replica)));
@@ -79,21 +80,23 @@ final class VictimSelector {
                 }
             }
         }
-        if (missingBytes > 0 || missingCount > 0) {
+        victims.sort(Comparator.comparingDouble(victim -> -victim.cost()));
+        victims.forEach(victim -> selected.add(victim.replica()));
+        if (missingBytes > 0 || missingCount > 0 || !fitsCache(occupancy, selected, null)) {
             return null;
         }
         // Keep the most valuable replicas that still fit.
-        victims.sort(Comparator.comparingDouble(victim -> -victim.cost()));
-        List<Replica> selected = new ArrayList<>(conflict == null ? List.of() : List.of(conflict));
         double cost = 0;
         double pressure = 0;
         for (Victim victim : victims) {
             Replica replica = victim.replica();
-            if (missingCount < 0 && missingBytes + replica.getMemoryBytes() <= 0) {
+            if (missingCount < 0
+                    && missingBytes + replica.getMemoryBytes() <= 0
+                    && fitsCache(occupancy, selected, replica)) {
+                selected.remove(replica);
                 missingCount++;
                 missingBytes += replica.getMemoryBytes();
             } else {
-                selected.add(replica);
                 cost += victim.cost();
                 pressure += replica.isStandby() || hasSameName(replica) || yieldsToFirstReplica(replica)
                         ? 0
@@ -106,6 +109,12 @@ final class VictimSelector {
                 || model.computePressure(model.getSlots().getBusySlots(), suppliedSlots)
                         > RESIDENCY.hysteresis() * pressure;
         return justified ? new Selection(selected, cost) : null;
+    }
+
+    /** Returns whether the requested artifact fits once all of {@code victims} but {@code retained} are evicted. */
+    private boolean fitsCache(Occupancy occupancy, List<Replica> victims, @Nullable Replica retained) {
+        return occupancy.fitsCache(
+                request.model(), request.version(), replica -> replica == retained || !victims.contains(replica));
     }
 
     /** However few slots a model needs, its first replica comes before a further one of a lower priority. */

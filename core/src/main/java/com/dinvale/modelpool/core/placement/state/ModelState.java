@@ -16,6 +16,7 @@ import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,16 @@ public final class ModelState {
     }
 
     public @Nullable ApprovedArtifact findArtifact(String digest) {
+        return findArtifact(policy, digest);
+    }
+
+    /** Returns the artifact of {@code version}, or an empty one if {@code policy} does not approve it. */
+    public static ApprovedArtifact getArtifact(ModelPolicy policy, ReplicaVersion version) {
+        return Objects.requireNonNullElse(
+                findArtifact(policy, version.getDigest()), ApprovedArtifact.getDefaultInstance());
+    }
+
+    private static @Nullable ApprovedArtifact findArtifact(ModelPolicy policy, String digest) {
         return policy.getApprovedList().stream()
                 .filter(artifact -> artifact.getDigest().equals(digest))
                 .findFirst()

@@ -3,6 +3,7 @@ package com.dinvale.modelpool.core.placement.state;
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.SLOT_TOLERANCE;
 
 import com.dinvale.modelpool.api.proto.ReplicaVersion;
+import com.dinvale.modelpool.core.policy.CacheCapacity;
 import com.dinvale.modelpool.core.rollout.RolloutRecords;
 import java.util.List;
 import java.util.function.Predicate;
@@ -105,7 +106,21 @@ public final class Occupancy {
                 freeCount--;
             }
         }
-        return freeCount > 0 && freeBytes >= model.getMemoryBytes();
+        return freeCount > 0
+                && freeBytes >= model.getMemoryBytes()
+                && fitsCache(
+                        model,
+                        model.getRollout().getSafeVersion(),
+                        replica -> replica.getModel() != model && retained.test(replica));
+    }
+
+    /** Returns whether the artifact of {@code version} fits beside those of the replicas that pass {@code retained}. */
+    public boolean fitsCache(ModelState model, ReplicaVersion version, Predicate<Replica> retained) {
+        return CacheCapacity.fitsCache(
+                worker.getSpec(),
+                () -> Stream.concat(
+                        Stream.of(ModelState.getArtifact(model.getPolicy(), version)),
+                        replicas.stream().filter(retained).map(Replica::getArtifact)));
     }
 
     /**

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.core.placement.state;
 
 import static com.dinvale.modelpool.core.placement.state.PlacementThresholds.LIVENESS;
 
+import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.DesiredReplica;
 import com.dinvale.modelpool.api.proto.ReplicaClass;
 import com.dinvale.modelpool.api.proto.ReplicaState;
@@ -58,6 +59,10 @@ public final class Replica {
 
     public String getDigest() {
         return version.getDigest();
+    }
+
+    public ApprovedArtifact getArtifact() {
+        return ModelState.getArtifact(model.getPolicy(), version);
     }
 
     public long getMemoryBytes() {
