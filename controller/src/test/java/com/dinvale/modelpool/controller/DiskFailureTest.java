@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +70,67 @@ class DiskFailureTest {
         group.startController("b", "a", "c");
         group.waitForCause("b", "may hold the only copy");
         assertThat(group.sendRequest("b", "GET", "/v1/pool", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void memberThatStoppedCleanlyRestartsBesideAReplacementController() {
+        group.createCluster(1, "a", "b", "c");
+        group.stopControllers("a");
+        group.startController("d", "b", "c");
+        group.waitForCause("d", "is not one of the members");
+        group.stopControllers("b");
+
+        group.startController("b", "c", "d");
+
+        assertThat(group.readValue("b")).isEqualTo(1);
+    }
+
+    @Test
+    void memberThatStoppedCleanlyRestartsBesideAStalledOne() throws IOException, InterruptedException {
+        group.createCluster(1, "a", "b", "c");
+        // With this file stalled too, the member casts no vote.
+        List<Path> stalledFiles = List.of(
+                stallFile(group.getDataDirectory("a").resolve("write.probe")),
+                stallFile(group.findFile("a", "raft-meta").resolveSibling("raft-meta.tmp")));
+        try {
+            group.waitForCause("b", "has not completed");
+            String leaderId = group.findLeader("b");
+            group.stopControllers(leaderId);
+
+            group.startController(leaderId, "a", "b", "c");
+
+            assertThat(group.readValue(leaderId)).isEqualTo(1);
+        } finally {
+            for (Path file : stalledFiles) {
+                releaseFile(file);
+            }
+        }
+    }
+
+    @Test
+    void memberResumesAfterAFailedWriteBesideAnAbsentOne() throws IOException {
+        group.createCluster(1, "a", "b", "c");
+        group.stopControllers("a");
+        group.writeValue("b", 2);
+        String leaderId = group.findLeader("b");
+        String followerId = leaderId.equals("b") ? "c" : "b";
+        Path blocker =
+                Files.createDirectories(group.getDataDirectory(followerId).resolve("space.probe/entry"));
+        Path log = group.findFile(followerId, "current");
+        Path movedLog = Files.move(log, log.resolveSibling("moved"));
+        // More than a segment, so that the follower needs a new file.
+        String pool = IntStream.range(0, 5000)
+                .mapToObj(
+                        index -> "{\"name\":\"m%d\",\"approved_digests\":[],\"quota\":{\"rate\":0},\"fallback\":\"%s\"}"
+                                .formatted(index, "x".repeat(250)))
+                .collect(Collectors.joining(",", "{\"models\":[", "]}"));
+        group.sendRequest(leaderId, "PUT", "/v1/pool?prune", pool);
+        group.waitForCause(followerId, "space.probe");
+
+        Files.move(movedLog, log);
+        Files.delete(blocker);
+
+        group.applyPool(followerId, "{\"models\":[]}");
     }
 
     @Test
@@ -151,25 +215,18 @@ class DiskFailureTest {
                             .as("acknowledgement beside a stalled file, of value %d", value)
                             .succeedsWithin(Duration.ofSeconds(20)));
         } finally {
-            try (FileChannel _ = FileChannel.open(snapshot, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-                Files.delete(snapshot);
-            }
+            releaseFile(snapshot);
         }
         ControllerGroup.waitUntil("the stalled member to be ready", () -> group.isReady(leaderId));
     }
 
-    /** Opening a FIFO blocks as a write to a stalled disk does. */
     @ParameterizedTest
     @ValueSource(strings = {"a", "a,b,c"})
     void leaderWithAStalledDiskEndsItsTermAndRecovers(String members) throws IOException, InterruptedException {
         String[] ids = members.split(",", -1);
         group.createCluster(1, ids);
         String leaderId = group.findLeader("a");
-        Path fifo = group.getDataDirectory("fifo");
-        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
-                .isZero();
-        Path probe = Files.move(
-                fifo, group.getDataDirectory(leaderId).resolve("write.probe"), StandardCopyOption.ATOMIC_MOVE);
+        Path probe = stallFile(group.getDataDirectory(leaderId).resolve("write.probe"));
 
         group.waitForCause(leaderId, "has not completed");
         assertThat(group.isReady(leaderId)).isFalse();
@@ -177,9 +234,21 @@ class DiskFailureTest {
                 .filter(id -> !id.equals(leaderId))
                 .forEach(id -> assertThat(group.findLeader(id)).isNotEqualTo(leaderId));
 
-        try (FileChannel _ = FileChannel.open(probe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            Files.delete(probe);
-        }
+        releaseFile(probe);
         assertThat(group.readValue(leaderId)).isEqualTo(1);
+    }
+
+    /** Opening a FIFO blocks as a write to a stalled disk does. */
+    private Path stallFile(Path file) throws IOException, InterruptedException {
+        Path fifo = group.getDataDirectory("fifo");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        return Files.move(fifo, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void releaseFile(Path file) throws IOException {
+        try (FileChannel _ = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            Files.deleteIfExists(file);
+        }
     }
 }

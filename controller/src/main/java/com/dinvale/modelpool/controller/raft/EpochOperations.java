@@ -287,6 +287,14 @@ public final class EpochOperations {
                     "epoch " + epoch
                             + " is committed, but has not started; keep the previous members running, and see 'modelpool members'");
         }
+        // Exactly a majority starts first, so the group tolerates no crash until the others have joined it.
+        pollUntil(
+                RAFT.transferTimeout(),
+                statuses -> statuses.values().stream()
+                        .filter(status -> status.getGroup().getEpoch() >= epoch)
+                        .flatMap(status -> selectUsableMembers(status.getGroup().getMembersList(), statuses).stream())
+                        .map(member -> statuses.get(member.getId()))
+                        .allMatch(status -> status != null && status.getPhase() == MemberStatus.Phase.RUNNING));
     }
 
     private static void checkNoneIsForeign(List<ControllerMember> members, Map<String, MemberStatus> statuses) {

@@ -9,6 +9,7 @@ import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.PeerRequest;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.core.policy.FailureStop;
 import com.dinvale.modelpool.core.policy.OriginRule;
 import com.dinvale.modelpool.core.policy.RecoveryRule;
 import com.dinvale.modelpool.core.policy.StopReports;
@@ -89,6 +90,7 @@ public final class MemberSupervisor implements AutoCloseable {
     private long catchUpIndex;
     private int failedStartCount;
     private boolean hasStarted;
+    private @Nullable FailureStop failureStop;
 
     /** {@code identity} has the id and the advertised addresses. {@code peers} includes this controller. */
     public MemberSupervisor(
@@ -341,7 +343,9 @@ public final class MemberSupervisor implements AutoCloseable {
                     running.createStatus().getTermVerified());
         } else if (!running.getFailure().isEmpty()) {
             storage.recordFailure(running.getFailure());
+            Map<String, MemberStatus> others = directory.pollStatuses(running.getGroup());
             stopMember();
+            failureStop = new FailureStop(running.createStatus().build(), running.getFlushedIndex(), others);
         } else {
             running.leaveAbandonedTerm();
         }
@@ -425,7 +429,7 @@ public final class MemberSupervisor implements AutoCloseable {
         RecoveryRule.Decision decision =
                 RecoveryRule.decideStart(identity.getId(), origin.getGroup(), directory.getConfiguredIds(), statuses);
         setWaitCause(decision.cause());
-        if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER) {
+        if (decision.action() == RecoveryRule.Action.START_AFTER_BARRIER && leader != null) {
             startAfterBarrier(origin, leader);
         } else if (decision.action() == RecoveryRule.Action.START && !storage.hasRecentFailure(pollNanos)) {
             startMember(
@@ -446,15 +450,27 @@ public final class MemberSupervisor implements AutoCloseable {
     /** Starts without the absent members, if the witnesses confirm that the disk is as this controller left it. */
     private void startAfterCleanStop(GroupOrigin origin, Map<String, MemberStatus> statuses, long pollNanos)
             throws IOException {
-        List<String> witnessIds =
-                StopReports.findWitnesses(getStatus(), storage.getStatus().getFingerprint(), statuses);
-        if (!hasStarted && !witnessIds.isEmpty()) {
+        List<String> witnessIds = List.of();
+        if (failureStop != null) {
+            witnessIds =
+                    storage.hasRecentFailure(pollNanos) ? List.of() : failureStop.findWitnesses(getStatus(), statuses);
+        } else if (!hasStarted) {
+            witnessIds =
+                    StopReports.findWitnesses(getStatus(), storage.getStatus().getFingerprint(), statuses);
+        }
+        startBesideWitnesses(origin, witnessIds, pollNanos);
+    }
+
+    private void startBesideWitnesses(GroupOrigin origin, List<String> witnessIds, long pollNanos) throws IOException {
+        if (!witnessIds.isEmpty()) {
             startMember(
                     origin,
                     -1,
                     false,
                     () -> stopReports.isCalledOnlyBy(
-                                    witnessIds, pollNanos - RAFT.restartDelay().toNanos())
+                                    witnessIds,
+                                    origin.getGroup(),
+                                    pollNanos - RAFT.restartDelay().toNanos())
                             && System.nanoTime() - pollNanos
                                     < RAFT.restartDelay().toNanos());
         }
@@ -551,7 +567,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 origin.getState().getPolicy().getClusterId());
     }
 
-    private void startAfterBarrier(GroupOrigin origin, @Nullable MemberStatus leader) throws IOException {
+    private void startAfterBarrier(GroupOrigin origin, MemberStatus leader) throws IOException {
         RaftGroupSpec group = origin.getGroup();
         // With more than three members, a candidate outside the barrier's majority may hold a vote that this member has
         // forgotten. It can add further votes only for voteTimeout, so a later barrier has seen that term.
@@ -559,7 +575,7 @@ public final class MemberSupervisor implements AutoCloseable {
                 && System.nanoTime() - startNanos < RAFT.voteTimeout().toNanos()) {
             return;
         }
-        if (leader != null && leader.getNotReadyCause().isEmpty()) {
+        if (leader.getNotReadyCause().isEmpty()) {
             startMember(
                     origin,
                     Futures.parseBody(
@@ -600,6 +616,7 @@ public final class MemberSupervisor implements AutoCloseable {
             catchUpStartNanos = System.nanoTime();
             member = new RaftMember(identity.getId(), requireStorage(), network, monitor, historyVerified);
             failedStartCount = 0;
+            failureStop = null;
         } catch (IOException | RuntimeException e) {
             LOG.error("cannot start the Raft server", e);
             failedStartCount++;

@@ -223,6 +223,10 @@ public final class RaftMember implements AutoCloseable {
                 >= Math.max(1, division.getInfo().getCurrentTerm());
     }
 
+    long getFlushedIndex() {
+        return division.getRaftLog().getFlushIndex();
+    }
+
     long getAppliedIndex() {
         return stateMachine.getLastAppliedTermIndex().getIndex();
     }

@@ -1,5 +1,6 @@
 package com.dinvale.modelpool.core.policy;
 
+import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
 import com.dinvale.modelpool.api.proto.StopReport;
@@ -9,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Lets a controller that has stopped cleanly prove that its disk is current. It reports the disk's fingerprint to its
@@ -26,6 +29,7 @@ public final class StopReports {
     public static List<String> selectWitnesses(String selfId, RaftGroupSpec group, Map<String, MemberStatus> statuses) {
         return statuses.values().stream()
                 .filter(status -> !status.getId().equals(selfId) && isRunning(status, group))
+                .filter(RecoveryRule::hasUsableStorage)
                 .map(MemberStatus::getId)
                 .limit(RecoveryRule.getMajority(group) - 1L)
                 .toList();
@@ -34,11 +38,19 @@ public final class StopReports {
     /** Returns the witnesses of {@code self}, if all of them confirm {@code fingerprint} to this process; otherwise none. */
     public static List<String> findWitnesses(
             MemberStatus self, ByteString fingerprint, Map<String, MemberStatus> statuses) {
+        return findWitnesses(
+                self,
+                statuses,
+                status -> status.getStopReportsList().stream()
+                        .anyMatch(report -> report.getSuccessorIncarnation() == self.getIncarnation()
+                                && report.getFingerprint().equals(fingerprint)));
+    }
+
+    /** Returns the running members that meet {@code condition}, if they are exactly a majority with {@code self}. */
+    static List<String> findWitnesses(
+            MemberStatus self, Map<String, MemberStatus> statuses, Predicate<MemberStatus> condition) {
         List<String> ids = statuses.values().stream()
-                .filter(status -> isRunning(status, self.getGroup())
-                        && status.getStopReportsList().stream()
-                                .anyMatch(report -> report.getSuccessorIncarnation() == self.getIncarnation()
-                                        && report.getFingerprint().equals(fingerprint)))
+                .filter(status -> isRunning(status, self.getGroup()) && condition.test(status))
                 .map(MemberStatus::getId)
                 .toList();
         return ids.size() + 1 == RecoveryRule.getMajority(self.getGroup())
@@ -83,9 +95,13 @@ public final class StopReports {
         return List.copyOf(reportsById.values());
     }
 
-    /** Returns whether only {@code witnessIds} have called since {@code sinceNanos}. Any other may count on this member to wait. */
-    public synchronized boolean isCalledOnlyBy(List<String> witnessIds, long sinceNanos) {
-        return callNanosById.entrySet().stream()
-                .allMatch(call -> witnessIds.contains(call.getKey()) || call.getValue() - sinceNanos < 0);
+    /**
+     * Returns whether, of the members of {@code group}, only {@code witnessIds} have called since {@code sinceNanos}. Any
+     * other may count on this member to wait.
+     */
+    public synchronized boolean isCalledOnlyBy(List<String> witnessIds, RaftGroupSpec group, long sinceNanos) {
+        return Stream.concat(Stream.of(""), group.getMembersList().stream().map(ControllerMember::getId))
+                .filter(id -> !witnessIds.contains(id))
+                .allMatch(id -> callNanosById.getOrDefault(id, sinceNanos - 1) - sinceNanos < 0);
     }
 }

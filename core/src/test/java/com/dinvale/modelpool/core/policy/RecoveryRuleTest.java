@@ -201,6 +201,19 @@ class RecoveryRuleTest {
     }
 
     @Test
+    @ExpectedFailure(journal = "bug-crash-during-member-change.md", message = "decision in a new epoch")
+    void newEpochStartsWithoutAMemberThatHasCrashed() {
+        RaftGroupSpec group = createGroup(3);
+        MemberStatus.Builder status = MemberStatus.newBuilder().setGroup(group).setEpochStarting(true);
+        Map<String, MemberStatus> statuses = Map.of(
+                "c0", status.setId("c0").build(), "c1", status.setId("c1").build());
+
+        assertThat(RecoveryRule.decideStart("c0", group, Set.of(), statuses).action())
+                .as("decision in a new epoch")
+                .isEqualTo(Action.START);
+    }
+
+    @Test
     void rollingUpgradeKeepsTheHistoryVerified() {
         MemberStatus earlier = MemberStatus.newBuilder().setPhase(Phase.RUNNING).build();
         MemberStatus restarted = earlier.toBuilder().setIncarnation(1).build();

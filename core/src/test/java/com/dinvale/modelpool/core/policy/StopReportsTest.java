@@ -62,14 +62,44 @@ class StopReportsTest {
     void recentCallOfAnotherMemberIsNoticed() {
         reports.recordCall("c", 1, 10);
 
-        assertThat(reports.isCalledOnlyBy(List.of("a"), 5)).isFalse();
-        assertThat(reports.isCalledOnlyBy(List.of("a"), 15)).isTrue();
+        assertThat(reports.isCalledOnlyBy(List.of("a"), GROUP, 5)).isFalse();
+        assertThat(reports.isCalledOnlyBy(List.of("a"), GROUP, 15)).isTrue();
     }
 
     @Test
     void groupOfThreeHasOneWitness() {
         assertThat(StopReports.selectWitnesses("a", GROUP, Map.of("b", createStatus("b"), "c", createStatus("c"))))
                 .hasSize(1);
+    }
+
+    @Test
+    void callOfAControllerThatIsNoMemberIsIgnored() {
+        reports.recordCall("d", 1, 10);
+
+        assertThat(reports.isCalledOnlyBy(List.of("a"), GROUP, 5)).isTrue();
+    }
+
+    @Test
+    void stopAfterAFailedWriteNeedsTheWholeLogAndTheSameWitness() {
+        MemberStatus witness = createStatus("b").toBuilder().setIncarnation(7).build();
+        MemberStatus self = MemberStatus.newBuilder()
+                .setId("a")
+                .setGroup(GROUP)
+                .setCurrentTerm(3)
+                .setLastTerm(3)
+                .setLastIndex(20)
+                .build();
+        Map<String, MemberStatus> others = Map.of("b", witness);
+        FailureStop stop = new FailureStop(self, 20, others);
+
+        assertThat(stop.findWitnesses(self, others)).containsExactly("b");
+        assertThat(stop.findWitnesses(self.toBuilder().setLastIndex(19).build(), others))
+                .isEmpty();
+        assertThat(stop.findWitnesses(self.toBuilder().setLastTerm(2).build(), others))
+                .isEmpty();
+        assertThat(stop.findWitnesses(
+                        self, Map.of("b", witness.toBuilder().setIncarnation(8).build())))
+                .isEmpty();
     }
 
     private MemberStatus createStatus(String id) {
