@@ -195,7 +195,7 @@ def check_interfaces(protocol: Any, client: Any) -> None:
     assert get_output(TEXTS[2], {}, "constant") == [1, 2]
     scores = np.array([[1, 2, 3], [4, 5, 6]], np.float32)
     assert get_output("output", {"scores": scores}, "zipmap") == [[2, 1, 3], [5, 4, 6]]
-    expect_error(protocol, client, "interface", required, "BAD_REQUEST", "80000000 bytes")
+    expect_error(protocol, client, "interface", required, "TOO_LARGE", "80000000 bytes")
     expect_error(protocol, client, "interface", required | {"text": np.array(["n/a"] * 2, object)}, "BAD_REQUEST")
     expect_error(protocol, client, "interface", {}, "BAD_REQUEST", "input 'x' is missing")
 

@@ -5,7 +5,6 @@ import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.dinvale.modelpool.api.InvalidInputException;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -136,7 +135,8 @@ final class HttpConnection implements Closeable {
 
     private void readBody(NativeBuffer body, long byteCount) throws IOException {
         if (byteCount < 0 || byteCount > MAX_BODY_BYTES - body.getByteCount()) {
-            throw new InvalidInputException("the response to these inputs has more than " + MAX_BODY_BYTES + " bytes");
+            throw new OutputsTooLargeException(
+                    "the response to these inputs has more than " + MAX_BODY_BYTES + " bytes");
         }
         ByteBuffer target = body.reserveBytes((int) byteCount);
         int bufferedBytes = Math.min(input.remaining(), target.remaining());

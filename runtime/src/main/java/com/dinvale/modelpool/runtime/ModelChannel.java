@@ -2,7 +2,6 @@ package com.dinvale.modelpool.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.tensor.Tensor;
 import com.dinvale.modelpool.api.tensor.TensorBatch;
 import java.io.EOFException;
@@ -123,8 +122,8 @@ final class ModelChannel implements AutoCloseable {
     void setResultReply(List<Tensor> outputs) {
         int bodyBytes = TensorBatch.getEncodedSize(outputs);
         if (bodyBytes > ModelProtocol.MAX_BODY_BYTES) {
-            throw new InvalidInputException("the outputs for these inputs have " + bodyBytes + " bytes; the limit is "
-                    + ModelProtocol.MAX_BODY_BYTES);
+            throw new OutputsTooLargeException("the outputs for these inputs have " + bodyBytes
+                    + " bytes; the limit is " + ModelProtocol.MAX_BODY_BYTES);
         }
         TensorBatch.encodeTensors(outputs, startFrame(ModelProtocol.RESULT, bodyBytes));
     }

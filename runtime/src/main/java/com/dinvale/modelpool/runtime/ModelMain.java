@@ -132,6 +132,8 @@ public final class ModelMain {
 
     private static void setErrorReply(ModelChannel channel, Throwable error) {
         switch (error) {
+            case OutputsTooLargeException e ->
+                channel.setTextReply(ModelProtocol.OUTPUTS_TOO_LARGE, String.valueOf(e.getMessage()));
             case InvalidInputException e ->
                 channel.setTextReply(ModelProtocol.INVALID_INPUT, String.valueOf(e.getMessage()));
             case UnpackedArchive.DiskFullException e ->

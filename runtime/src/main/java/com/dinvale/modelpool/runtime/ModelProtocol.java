@@ -90,6 +90,9 @@ public final class ModelProtocol {
     /** From the process: a load has failed, because pages of the archive's files were evicted meanwhile. */
     public static final byte FILES_EVICTED = 14;
 
+    /** From the process: which limit the outputs for a request's inputs exceed. */
+    public static final byte OUTPUTS_TOO_LARGE = 15;
+
     /** How a request is kept from using a slot that it has lost. */
     public enum Suspension {
         /** It computes on its thread. The worker stops the process, or moves the thread to another slot's CPU. */

@@ -2,7 +2,6 @@ package com.dinvale.modelpool.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.tensor.DataType;
 import com.dinvale.modelpool.api.tensor.Tensor;
@@ -70,7 +69,7 @@ final class OnnxValues implements AutoCloseable {
 
     private static ByteBuffer viewContents(long value, long byteCount, Arena arena) {
         if (byteCount > ModelProtocol.MAX_BODY_BYTES) {
-            throw new InvalidInputException("an output for these inputs has " + byteCount + " bytes; the limit is "
+            throw new OutputsTooLargeException("an output for these inputs has " + byteCount + " bytes; the limit is "
                     + ModelProtocol.MAX_BODY_BYTES);
         }
         return OrtLibrary.viewMemory(OrtFunction.GET_TENSOR_MUTABLE_DATA.query(arena, value), byteCount)

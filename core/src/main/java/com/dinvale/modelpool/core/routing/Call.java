@@ -219,7 +219,7 @@ final class Call<P> implements CallHandle<P>, TokenCallback {
             recordRejection(true);
             route.statistics.recordInvalidInput(attempt.replica.version, true);
             failCall(Failure.createInvalid(
-                    Reason.BAD_REQUEST,
+                    completed.getOutputsTooLarge() ? Reason.TOO_LARGE : Reason.BAD_REQUEST,
                     "model '" + model.name + "' rejected the inputs: " + completed.getErrorMessage()));
         } else if (!model.isApproved(digest)) {
             onAttemptFailed(attempt, Reason.DIGEST_REVOKED, "ran on " + digest + ", which is no longer approved");

@@ -77,6 +77,10 @@ abstract class Attempt<P> {
         return execution == null ? 0 : execution.getCpuNanos();
     }
 
+    boolean areOutputsTooLarge() {
+        return execution != null && execution.areOutputsTooLarge();
+    }
+
     void start(ReplicaExecutor.Execution started, long nowNanos) {
         execution = started;
         startNanos = nowNanos;

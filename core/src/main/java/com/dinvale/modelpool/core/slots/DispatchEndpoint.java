@@ -298,7 +298,12 @@ public final class DispatchEndpoint<P> {
 
             @Override
             void complete(Completed.Status status, String errorMessage, @Nullable P result) {
-                sendCompleted(Completed.newBuilder().setStatus(status).setErrorMessage(errorMessage), result);
+                sendCompleted(
+                        Completed.newBuilder()
+                                .setStatus(status)
+                                .setErrorMessage(errorMessage)
+                                .setOutputsTooLarge(areOutputsTooLarge()),
+                        result);
             }
 
             @Override

@@ -39,6 +39,11 @@ public interface ReplicaExecutor<P> {
 
         /** Returns the CPU time that the request had received at the last probe, or in all once it has completed. */
         long getCpuNanos();
+
+        /** Whether the request has completed with {@code INVALID_INPUT} because its outputs exceed their limit. */
+        default boolean areOutputsTooLarge() {
+            return false;
+        }
     }
 
     /** Receives the result of a request, at most once. */

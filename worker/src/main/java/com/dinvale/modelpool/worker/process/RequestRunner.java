@@ -153,8 +153,10 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         request.thread.state = State.IDLE;
         switch (kind) {
             case ModelProtocol.RESULT -> request.completion.complete(Completed.Status.OK, "", body.retain());
-            case ModelProtocol.INVALID_INPUT ->
+            case ModelProtocol.INVALID_INPUT, ModelProtocol.OUTPUTS_TOO_LARGE -> {
+                request.outputsTooLarge = kind == ModelProtocol.OUTPUTS_TOO_LARGE;
                 request.completion.complete(Completed.Status.INVALID_INPUT, body.toString(UTF_8), null);
+            }
             case ModelProtocol.OUT_OF_MEMORY ->
                 request.completion.complete(
                         Completed.Status.MODEL_FAILED, memoryLimit.describeExcess("the request"), null);
@@ -298,6 +300,7 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
         boolean running;
 
         boolean cancelled;
+        boolean outputsTooLarge;
 
         /** Whether the process has held a cancelled request since this one was last sent. */
         boolean overlapsCancelled;
@@ -432,6 +435,11 @@ final class RequestRunner implements ReplicaExecutor<ByteBuf> {
 
         private void sendControlFrame(byte kind) {
             control.writeFrame(kind, thread.writeRequestId(Unpooled.buffer(ModelProtocol.REQUEST_ID_BYTES)));
+        }
+
+        @Override
+        public boolean areOutputsTooLarge() {
+            return outputsTooLarge;
         }
 
         @Override
