@@ -8,7 +8,7 @@
 
 **No fix is possible.** Some process holds the other end of that connection. Until it is killed, an execution in which it is killed and one in which it lives are the same to it. The second needs the result, so it cannot have sent a fallback; afterwards it sends nothing. A second process that shared the socket and the keys would be lost with the same machine or link. Only the caller's own process can end every call, which the Java client does; the proxy narrows the fault to the caller's host.
 
-**Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now answers `DEADLINE`. `retry-on empty-response` was withdrawn, because an executed request could then get an overload. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so its stream is still reset. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway.
+**Fixed behind HAProxy.** For a killed gateway it closed the client's connection or reset its stream, and for a paused one it sent an HTML page. The shipped configuration now answers `DEADLINE`. `retry-on empty-response` was withdrawn, because an executed request could then get an overload. HAProxy answers only the first request of a connection for a dead server, so REST requests pass through a local connection each. gRPC cannot do that without sharing connections among clients, so its stream is still reset. A paused gateway's requests wait for `timeout server`: `on-marked-down shutdown-sessions` would also cut those of a draining or slow gateway. These two are limits of this configuration, and not proven. A review suggested `http-request set-timeout server` with a map of deadlines. It was not tried: the operator would have to copy every change of the pool file, and a stale entry would cut off requests that a healthy gateway serves.
 
 **Cost.** A local connection for each REST request, on port 18000. HAProxy's fallback does not name the model's.
 

@@ -43,6 +43,10 @@ closed loop of 280 KB requests did, in three alternating runs:
 In the saturated runs, 4 to 14 requests got no reply in time, most likely because their bodies had not been read. A body that
 is incomplete at the deadline is now refused, by a timer of its own; a sweep every 250 ms came too late for a receipt.
 
+At 0795c87d, one run at scale 0.02 on 3 CPUs gave each of 22,077 requests one reply, and none of 415 quota refusals was slow. Its CPUs were saturated
+after the worker's death and the gateway's pause: 115 of 6,050 receipts failed, which violates P2 and P6. That load is too small to reach the former limit
+on stream resets, so that cause of the slow refusals stays inferred. Unread bodies were [confirmed](bug-starved-proxy-replies-late.md) as a cause of late replies.
+
 ### What the worst seconds consist of
 
 Two runs at scale 0.25 on 18 CPUs of a shared machine, with a temporary trace of every receipt above 48 ms. Neither had the CPUs
@@ -115,8 +119,8 @@ epoll and reads 10%, and no Java method more than 2.1%. For 100 KB, the copies t
 `run.py overload`, three runs on the busy machine: 200 receipts/s of 100 KB beside a flood of 4 MiB requests over their quota,
 through one process. Every receipt got a result. Their p99 was 56 to 79 ms alone and 59 to 68 ms beside the flood through the proxy, and
 48 to 105 and 83 to 106 ms through HAProxy with TLS on both sides. When a new
-pool first gets 16 such requests at once, none is answered within 2 s. A new proxy before a used pool does not show that, and
-the cause was not found.
+pool first gets 16 such requests at once, none is answered within 2 s. A new proxy before a used pool does not show that. It was
+later traced to [the synthetic model's warm-up](haproxy-comparison.md). At 758b3c5b, three new pools on 3 CPUs each answered all 16 through a new proxy, within 0.75 s.
 
 ## One gRPC client
 
@@ -129,6 +133,8 @@ the cause was not found.
 | 100 KB, 750/s | 407, 480, 287 | 607, 727, 387 |
 
 At 10,000/s, near the one gateway's limit, grpc-java had the better p99 (4 to 15 ms against 33 ms to over the timeout); the cause was not found.
+That difference did not repeat at 0795c87d, on 3 CPUs shared with the pool. In three alternating runs, the Java client's p99 was over the timeout, 65 and 44 ms,
+and grpc-java's over the timeout, 62 and 441 ms. Both failed only in their first run. The script always gives the Java client the new, cold pool, which may explain the earlier timeout.
 The product keeps its own client: it takes a quarter less CPU, and grpc-java can neither relay REST nor ping within milliseconds.
 
 Two small senders remain. The load generator's was ported to the client's HTTP/2 handler, and sent 15,000 requests/s of 2 KiB

@@ -314,6 +314,25 @@ class ProxyTest {
     }
 
     @Test
+    void fallbackSaysThatAConnectedGatewayWasAlreadyTried() {
+        startProxy(first, second);
+        first.degraded = true;
+        first.refusal = "WORKER_LOST";
+        second.holding = true;
+        List<CompletableFuture<HttpResponse<String>>> replies = new ArrayList<>();
+        waitUntil(() -> {
+            replies.addAll(startCalls("bulk", 1));
+            waitUntil(() -> second.arrivals.size() == replies.size());
+            return second.countDuplicates() > 0;
+        });
+        // If the duplicate was a hedge, the first gateway is silent until its refusal has been read.
+        waitUntil(() -> !first.arrivals.isEmpty() && readMetric("gateways_avoided") == 0);
+        second.close();
+        assertThat(replies)
+                .anySatisfy(reply -> assertThat(reply.join().body()).contains(first.address + ": already tried"));
+    }
+
+    @Test
     void passesAnOverloadOnWhenEveryGatewayIsDegraded() {
         for (FakeGateway gateway : List.of(first, second)) {
             gateway.directory = gateway.directory.toBuilder().setDegraded(true).build();

@@ -185,7 +185,7 @@ final class Gateway {
         public void onEstablished() {
             established = true;
             reconnectMillis = MIN_RECONNECT_MILLIS;
-            lastError = "no free stream";
+            lastError = "already tried, or no free stream";
             context.onChange().run();
         }
 

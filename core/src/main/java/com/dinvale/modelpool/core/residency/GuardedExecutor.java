@@ -78,6 +78,11 @@ final class GuardedExecutor<P> implements ReplicaExecutor<P> {
         }
 
         @Override
+        public boolean areOutputsTooLarge() {
+            return execution != null && execution.areOutputsTooLarge();
+        }
+
+        @Override
         public long getCpuNanos() {
             return execution == null ? 0 : execution.getCpuNanos();
         }
