@@ -21,7 +21,7 @@ from typing import Any
 CHECKOUT = Path(__file__).resolve().parents[2]
 FIRST_PORT = 15740
 WORKERS_PER_PROCESS = 400
-OBSERVATION_SECONDS = 30
+OBSERVATION_SECONDS = 20
 # The columns of SyntheticNodes.java's output.
 CONNECTED, LOST_SESSIONS, REPLICA_CHANGES, MIN_REVISION, PINNED_REPLICAS = 1, 2, 3, 5, 6
 
@@ -96,9 +96,8 @@ class Cluster:
                 self.cpus[3 * self.controller_cpu_count :],
                 [java, "-Xmx2g", "-XX:+UseSerialGC", "-cp", class_path, *arguments.split()],
             )
-        wait_until(self.is_connected, 120)
-        wait_until(lambda: self.run_command("apply -f pool.json") == 0, 60)
-        time.sleep(OBSERVATION_SECONDS)
+        wait_until(self.is_connected, 60)
+        wait_until(lambda: self.run_command("apply -f pool.json") == 0, 15)
 
     def read_column(self, column: int) -> list[int]:
         """Returns the latest value of each synthetic process."""
@@ -159,9 +158,9 @@ def main() -> None:
         os.chdir(directory)
         try:
             cluster.start_pool()
-            for index in range(3):
+            for index in range(2):
+                time.sleep(15)
                 print(f"{measure_failover(cluster)}; {measure_change(cluster, 77 + index)}", flush=True)
-                time.sleep(10)
         finally:
             for process in cluster.processes.values():
                 process.kill()

@@ -108,11 +108,12 @@ public final class ControllerNode implements RunningNode {
                 request -> request.getKind() == PeerRequest.Kind.FORWARD_CALL
                         ? leaderEndpoint.handleForwarded(request.getBody())
                         : peerHandler.handleRequest(request));
-        LinkProtocol.createControl()
+        Transport.Listener linkListener = LinkProtocol.createControl()
                 .listen(
                         transport,
                         node.getListenAddress(settings.linkPort()),
                         () -> new NodeConnection(loop, this::handleHello, supervisor::listLinkAddresses));
+        transport.moveToHandshakeLoop(linkListener);
         HttpServer.listen(
                 new Transport(httpLoop, node.security()),
                 node.getListenAddress(node.httpPort()),

@@ -27,7 +27,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     /** Its thread starts with the first TLS connection. */
     static final NodeLoop LOOP = new NodeLoop("handshake");
 
-    /** At a millisecond each, these finish well before a node that dials the leader gives up, after a second. */
+    /** At a millisecond each, these finish well before a node that dials the leader tries another controller. */
     static final int MAX_ACCEPTED_COUNT = 256;
 
     /** An accepted handshake of this age yields to a new one, so that silent peers cannot lock others out. */

@@ -96,6 +96,18 @@ public final class Transport {
         });
     }
 
+    /**
+     * With TLS, lets the handshake loop accept the connections of {@code listener}, so that they do not wait for the
+     * iterations of a busy loop (journal/bug-handshakes-stall-new-leader.md).
+     * The listener still closes with this transport's loop.
+     */
+    public void moveToHandshakeLoop(Listener listener) {
+        if (security.getCredentials() != null) {
+            TlsHandshake.LOOP.adoptChannel(listener.channel()).join();
+            loop.getEventLoop().terminationFuture().addListener(terminated -> listener.close());
+        }
+    }
+
     public CompletableFuture<Channel> connect(Address address, Consumer<Channel> initializer) {
         return connect(address, loop, initializer);
     }

@@ -11,7 +11,9 @@ import com.dinvale.modelpool.api.proto.Redirect;
 import com.dinvale.modelpool.api.proto.Welcome;
 import com.dinvale.modelpool.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A worker's or gateway's link to the leading controller. It finds the leader, sends heartbeats, and looks again when the
  * leader is silent. Confined to the transport's event loop.
+ *
+ * <p>A slow dial stays open while other controllers are tried, and the first welcome wins. Dialing a busy leader again
+ * would repeat the handshake, at the end of its queue (journal/bug-handshakes-stall-new-leader.md).
  */
 public final class LeaderLink implements AutoCloseable {
     public static final long HEARTBEAT_NANOS = 250_000_000;
@@ -28,7 +33,12 @@ public final class LeaderLink implements AutoCloseable {
     /** The leader must send a message at least this often. */
     public static final long LEADER_HEARTBEAT_NANOS = 500_000_000;
 
+    /** The next controller is tried after this time. */
     private static final long WELCOME_TIMEOUT_NANOS = 2 * LEADER_HEARTBEAT_NANOS;
+
+    /** A link without an answer to its hello is closed after this time. The transport bounds the steps before that. */
+    private static final long HELLO_TIMEOUT_NANOS = 10_000_000_000L;
+
     private static final long SILENCE_TIMEOUT_NANOS = 3 * LEADER_HEARTBEAT_NANOS + HEARTBEAT_NANOS;
     private static final long REDIRECT_DELAY_NANOS = 20_000_000;
 
@@ -77,7 +87,13 @@ public final class LeaderLink implements AutoCloseable {
     private final Listener listener;
     private final PauseAwareClock clock;
     private final Scheduler.Timer ticker;
+    /** The sessions that have not ended. A welcomed one is the only one. */
+    private final Map<Address, Session> sessionsByAddress = new HashMap<>();
+
+    /** The welcomed session, or the one whose timeout starts the next dial; null while {@link #dialTimer} runs. */
     private @Nullable Session session;
+
+    private Scheduler.Timer dialTimer = () -> {};
     /** The configured controllers, and the members that the last leader named. */
     private List<Address> controllers;
 
@@ -118,16 +134,26 @@ public final class LeaderLink implements AutoCloseable {
     public void close() {
         closed = true;
         ticker.cancel();
-        if (session != null) {
-            session.endSession(null, "this node is stopping");
-        }
+        List.copyOf(sessionsByAddress.values()).forEach(open -> open.endSession(null, "this node is stopping"));
     }
 
     private void dialController(@Nullable Address leader) {
-        if (!closed) {
-            controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
-            session = new Session(leader != null ? leader : controllers.get(controllerIndex));
-            LinkProtocol.createControl().dial(transport, session.address, session);
+        if (closed) {
+            return;
+        }
+        controllerIndex = (controllerIndex + (leader == null ? 1 : 0)) % controllers.size();
+        Address address = leader != null ? leader : controllers.get(controllerIndex);
+        Session slow = sessionsByAddress.get(address);
+        if (slow != null) {
+            session = slow;
+            // If another controller names it as the leader, the wait doubles, so that few handshakes go to followers.
+            long silenceNanos = slow.getSilenceNanos();
+            slow.timeoutNanos = silenceNanos + Math.max(WELCOME_TIMEOUT_NANOS, leader == null ? 0 : silenceNanos);
+        } else {
+            Session dialed = new Session(address);
+            session = dialed;
+            sessionsByAddress.put(address, dialed);
+            LinkProtocol.createControl().dial(transport, address, dialed);
         }
     }
 
@@ -141,15 +167,8 @@ public final class LeaderLink implements AutoCloseable {
     }
 
     private void onTick() {
-        if (session == null) {
-            return;
-        }
-        if (clock.getNanos() - session.heardNanos
-                > (session.welcomed ? SILENCE_TIMEOUT_NANOS : WELCOME_TIMEOUT_NANOS)) {
-            session.endSession(null, "the controller is silent");
-        } else {
-            send(NodeMessage.newBuilder());
-        }
+        List.copyOf(sessionsByAddress.values()).forEach(Session::checkSilence);
+        send(NodeMessage.newBuilder());
     }
 
     private final class Session implements LinkListener<ControllerMessage, NodeMessage> {
@@ -159,9 +178,30 @@ public final class LeaderLink implements AutoCloseable {
         private boolean handshakeFailed;
         private boolean ended;
         private long heardNanos = clock.getNanos();
+        private long timeoutNanos = WELCOME_TIMEOUT_NANOS;
 
         Session(Address address) {
             this.address = address;
+        }
+
+        long getSilenceNanos() {
+            return clock.getNanos() - heardNanos;
+        }
+
+        void checkSilence() {
+            if (link != null && getSilenceNanos() > (welcomed ? SILENCE_TIMEOUT_NANOS : HELLO_TIMEOUT_NANOS)) {
+                endSession(null, "the controller is silent");
+            } else if (!welcomed && getSilenceNanos() > timeoutNanos) {
+                scheduleNextDial(null, "the controller is silent");
+            }
+        }
+
+        private void endOtherSessions() {
+            session = this;
+            dialTimer.cancel();
+            List.copyOf(sessionsByAddress.values()).stream()
+                    .filter(other -> !other.equals(this))
+                    .forEach(other -> other.endSession(null, "another controller leads"));
         }
 
         @Override
@@ -184,7 +224,9 @@ public final class LeaderLink implements AutoCloseable {
             heardNanos = clock.getNanos();
             switch (message.getBodyCase()) {
                 case WELCOME -> {
+                    endOtherSessions();
                     welcomed = true;
+                    failedDialCount = 0;
                     backoffExponent = 0;
                     recordMembers(message.getWelcome().getControllerAddressesList());
                     LOG.info(
@@ -236,10 +278,24 @@ public final class LeaderLink implements AutoCloseable {
                 return;
             }
             ended = true;
-            session = null;
+            sessionsByAddress.remove(address);
             if (link != null) {
                 link.close();
-            } else if (!closed && ++failedDialCount == controllers.size()) {
+            }
+            scheduleNextDial(leader, cause);
+            if (welcomed) {
+                LOG.warn("lost the leader: {}", cause);
+                listener.onLeaderLost();
+            }
+        }
+
+        /** Does nothing if the search has already moved on. */
+        private void scheduleNextDial(@Nullable Address leader, String cause) {
+            if (!equals(session)) {
+                return;
+            }
+            session = null;
+            if (link == null && !closed && ++failedDialCount == controllers.size()) {
                 LOG.warn(
                         "none of the controllers {} accepts a link ({}: {}); --controllers needs their link ports"
                                 + " (default 8101), not their HTTP ports",
@@ -248,11 +304,7 @@ public final class LeaderLink implements AutoCloseable {
                         cause);
                 listener.onControllersUnreachable();
             }
-            transport.getLoop().schedule(drawDelayNanos(leader != null), () -> dialController(leader));
-            if (welcomed) {
-                LOG.warn("lost the leader: {}", cause);
-                listener.onLeaderLost();
-            }
+            dialTimer = transport.getLoop().schedule(drawDelayNanos(leader != null), () -> dialController(leader));
         }
 
         private long drawDelayNanos(boolean knowsLeader) {

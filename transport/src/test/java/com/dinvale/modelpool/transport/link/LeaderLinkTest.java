@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.ControllerMessage;
 import com.dinvale.modelpool.api.proto.NodeHello;
 import com.dinvale.modelpool.api.proto.NodeMessage;
 import com.dinvale.modelpool.api.proto.Welcome;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import com.dinvale.modelpool.transport.CertificateAuthority;
 import com.dinvale.modelpool.transport.NodeLoop;
 import com.dinvale.modelpool.transport.Security;
@@ -97,7 +96,6 @@ class LeaderLinkTest implements LeaderLink.Listener {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-handshakes-stall-new-leader.md", message = "the term of the slow controller")
     void connectsToAControllerWhoseHandshakesTakeLongerThanTheWelcomeTimeout(@TempDir Path directory)
             throws InterruptedException {
         welcomingIndexes.take();
