@@ -14,7 +14,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +43,9 @@ final class PolicyStore implements AutoCloseable {
             Thread.ofPlatform().name("policy-store").daemon().factory());
     private @Nullable FileChannel lockChannel;
 
+    /** The locked directory, also after its volume was unmounted or it was moved. */
+    private @Nullable SecureDirectoryStream<Path> lockedDirectory;
+
     // Confined to the writer.
     private @Nullable Future<?> retry;
     private boolean failing;
@@ -56,6 +63,7 @@ final class PolicyStore implements AutoCloseable {
     }
 
     /** Returns the storage id. */
+    @SuppressWarnings("StreamResourceLeak") // close() closes it.
     private long lockDirectory() {
         Path lockFile = directory.resolve("lock");
         try {
@@ -65,6 +73,7 @@ final class PolicyStore implements AutoCloseable {
                 throw new OperationFailedException(
                         "another gateway process uses " + directory + "; give each its own --id");
             }
+            lockedDirectory = (SecureDirectoryStream<Path>) Files.newDirectoryStream(directory);
             StateFiles.syncPath(directory.resolve(".."));
             return computeFileId(lockFile);
         } catch (IOException e) {
@@ -120,10 +129,12 @@ final class PolicyStore implements AutoCloseable {
 
     private boolean tryWrite(Policy policy, boolean resumable) {
         try {
+            checkDirectory();
             StateFiles.writeMessage(policyFile, policy);
             if (resumable) {
                 StateFiles.writeMessage(resumableFile, Int64Value.of(computeFileId(policyFile)));
             }
+            checkDirectory();
             return true;
         } catch (IOException e) {
             if (!failing) {
@@ -137,9 +148,34 @@ final class PolicyStore implements AutoCloseable {
         }
     }
 
+    private void checkDirectory() throws IOException {
+        if (lockedDirectory != null
+                && !Objects.equals(
+                        lockedDirectory
+                                .getFileAttributeView(BasicFileAttributeView.class)
+                                .readAttributes()
+                                .fileKey(),
+                        Files.getAttribute(directory, "fileKey"))) {
+            throw new IOException("it is no longer the directory that was locked at the start");
+        }
+    }
+
+    private void deleteResumableFile(SecureDirectoryStream<Path> parent) throws IOException {
+        try {
+            parent.deleteFile(resumableFile.getFileName());
+        } catch (NoSuchFileException _) {
+            return;
+        }
+        try (FileChannel channel = (FileChannel) parent.newByteChannel(Path.of("."), Set.of(StandardOpenOption.READ))) {
+            channel.force(true);
+        }
+    }
+
     private boolean tryInvalidate() {
         try {
-            if (Files.deleteIfExists(resumableFile)) {
+            if (lockedDirectory != null) {
+                deleteResumableFile(lockedDirectory);
+            } else if (Files.deleteIfExists(resumableFile)) {
                 StateFiles.syncPath(directory);
             }
             return true;
@@ -155,6 +191,9 @@ final class PolicyStore implements AutoCloseable {
         try {
             if (lockChannel != null) {
                 lockChannel.close();
+            }
+            if (lockedDirectory != null) {
+                lockedDirectory.close();
             }
         } catch (IOException e) {
             LOG.warn("cannot unlock {}: {}", directory, e.toString());

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PolicyStoreTest {
     private static final Policy FIRST = Policy.newBuilder().setRevision(1).build();
@@ -67,6 +69,26 @@ class PolicyStoreTest {
         storePolicy(directory, SECOND, true);
 
         assertThat(readPolicy(directory)).isEqualTo(new StoredPolicy(storageId, FIRST, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void directoryThatWasDetachedDuringAConfirmationIsNotResumable(boolean pathStaysWritable) throws IOException {
+        Path mounted = directory.resolve("mounted");
+        Path detached = directory.resolve("detached");
+        long storageId = storePolicy(mounted, FIRST, true).storageId();
+
+        try (PolicyStore store = new PolicyStore(mounted)) {
+            Files.move(mounted, detached);
+            if (pathStaysWritable) {
+                Files.createDirectory(mounted);
+            }
+            CompletableFuture<Void> stored = new CompletableFuture<>();
+            store.storePolicy(SECOND, true, () -> stored.complete(null));
+            stored.orTimeout(60, TimeUnit.SECONDS).join();
+        }
+
+        assertThat(readPolicy(detached)).isEqualTo(new StoredPolicy(storageId, FIRST, false));
     }
 
     @Test
