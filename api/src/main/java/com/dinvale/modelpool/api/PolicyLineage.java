@@ -12,6 +12,9 @@ public final class PolicyLineage {
     /** A version that is older than all of these segments cannot be checked, and counts as included. */
     static final int MAX_SEGMENTS = 128;
 
+    /** The id of a segment whose revisions were never used. */
+    private static final long SKIPPED_SEGMENT_ID = -1;
+
     private PolicyLineage() {}
 
     public static PolicyVersion getVersion(Policy policy) {
@@ -39,6 +42,18 @@ public final class PolicyLineage {
                 .setFirstRevision(policy.getRevision())
                 .setId(segmentId)
                 .setForced(forced));
+    }
+
+    /** Raises {@code policy} to {@code revision}, without including the revisions in between. */
+    public static Policy.Builder skipToRevision(Policy.Builder policy, long revision) {
+        return extendLineage(policy.setRevision(policy.getRevision() + 1), SKIPPED_SEGMENT_ID, false)
+                .setRevision(revision);
+    }
+
+    /** Returns whether the leader that created {@code version} also created a part of the history of {@code policy}. */
+    public static boolean hasSegmentOf(Policy policy, PolicyVersion version) {
+        return version.hasSegmentId()
+                && policy.getLineageList().stream().anyMatch(segment -> segment.getId() == version.getSegmentId());
     }
 
     /**

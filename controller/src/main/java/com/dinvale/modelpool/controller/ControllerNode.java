@@ -185,6 +185,7 @@ public final class ControllerNode implements RunningNode {
                     return versions;
                 },
                 loop,
+                loop::getNanos,
                 adminExecutor);
         poolRoutes.registerRoutes(next.getRoutes());
         poolRoutes.warmUp();

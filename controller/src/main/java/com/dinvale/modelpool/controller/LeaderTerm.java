@@ -158,6 +158,19 @@ final class LeaderTerm implements LeaderContext, StateWriter {
                 });
     }
 
+    @Override
+    public CompletableFuture<ReplicatedState> readVerifiedState() {
+        RollbackDetector detector = sessions.getRollbackDetector();
+        return trackOperation(detector.awaitVerdict())
+                .thenCompose(_ -> readState())
+                .thenApply(confirmed -> {
+                    detector.findWaitCause().ifPresent(cause -> {
+                        throw new AdminException(503, "nothing has changed; " + cause);
+                    });
+                    return confirmed;
+                });
+    }
+
     /** A linearizable read of the log, which may itself have lost changes. */
     private CompletableFuture<ReplicatedState> readLog() {
         return trackOperation(member.confirmLeadership(raftTerm)).thenApply(_ -> {

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * event loop.
  *
  * <p>A registered gateway proves a rollback. Any other node may come from a copy of the cluster, so it stops the leader
- * only while it keeps dialing, and no majority of the gateways has confirmed the history.
+ * only while it keeps dialing, and either no majority of the gateways has confirmed the history, or a leader of this
+ * history created its revision.
  *
  * <p>No gateway gets a session until the history is verified, because those with a lost change may be absent. A majority of
  * the controllers that has kept running verifies it. So does a majority of the gateways that have kept their state, which
@@ -42,10 +43,15 @@ final class RollbackDetector {
     /** Those of {@link #confirmedIds} that cannot have forgotten a change. */
     private final Set<String> statefulIds = new HashSet<>();
 
+    /** Gateways that had no state when the history was accepted for lack of evidence. They know only this leader's. */
+    private final Set<String> dependentIds = new HashSet<>();
+
     private final Set<String> reportedIds = new HashSet<>();
     private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
     private final CompletableFuture<Void> verification = new CompletableFuture<>();
+    private final CompletableFuture<Void> verdict = new CompletableFuture<>();
     private boolean verificationOverdue;
+    private boolean suspicionProven;
     private String cause = "";
     private String suspectedCause = "";
     private Scheduler.Timer suspicionTimer = () -> {};
@@ -63,6 +69,7 @@ final class RollbackDetector {
         });
         context.getScheduler().schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> {
             verificationOverdue = true;
+            verdict.complete(null);
             findWaitCause().ifPresent(waitCause -> LOG.warn("{}", waitCause));
         });
     }
@@ -74,6 +81,12 @@ final class RollbackDetector {
 
     void markVerified() {
         verification.complete(null);
+        verdict.complete(null);
+    }
+
+    /** Completes once the history is verified, or {@link #getCause} or {@link #findWaitCause} can say why it is not. */
+    CompletableFuture<Void> awaitVerdict() {
+        return verdict;
     }
 
     /** Verifies the history, if the gateways' answers so far suffice. */
@@ -82,6 +95,12 @@ final class RollbackDetector {
                 && getCause().isEmpty()
                 && (isConfirmedByMajority()
                         || (firstCheck.isDone() && listAbsentIds().isEmpty()))) {
+            if (!isConfirmedByMajority()) {
+                listVoters().stream()
+                        .map(GatewayMember::getId)
+                        .filter(id -> !statefulIds.contains(id))
+                        .forEach(dependentIds::add);
+            }
             markVerified();
         }
     }
@@ -90,10 +109,12 @@ final class RollbackDetector {
     Optional<String> findWaitCause() {
         return verification.isDone() || !verificationOverdue || listAbsentIds().isEmpty()
                 ? Optional.empty()
-                : Optional.of("the controllers have restarted, and give no gateway a lease until " + listAbsentIds()
-                        + " confirm that no change was lost; start those gateways, or if they are gone for good,"
-                        + " run: modelpool gateways remove " + String.join(" ", listAbsentIds())
-                        + " --force, and again if they stay listed");
+                : Optional.of(
+                        "the controllers have restarted, and neither show the pool nor give a gateway a lease until "
+                                + listAbsentIds()
+                                + " confirm that no change was lost; start those gateways, or if they are gone for good,"
+                                + " run: modelpool gateways remove " + String.join(" ", listAbsentIds())
+                                + " --force, and again if they stay listed");
     }
 
     /** A gateway without an address is known only from a backup, whose restore has accepted the loss of later changes. */
@@ -116,7 +137,9 @@ final class RollbackDetector {
 
     /** Returns why this leader does nothing; empty unless a node shows a rollback. */
     String getCause() {
-        return cause.isEmpty() && !suspectedCause.isEmpty() && firstCheck.isDone() && !isConfirmedByMajority()
+        return cause.isEmpty()
+                        && !suspectedCause.isEmpty()
+                        && (suspicionProven || (firstCheck.isDone() && !isConfirmedByMajority()))
                 ? suspectedCause
                 : cause;
     }
@@ -124,7 +147,11 @@ final class RollbackDetector {
     private boolean isConfirmedByMajority() {
         List<GatewayMember> voters = listVoters();
         Set<String> ids = verification.isDone() ? confirmedIds : statefulIds;
-        return 2 * voters.stream().filter(voter -> ids.contains(voter.getId())).count() > voters.size();
+        return 2
+                        * voters.stream()
+                                .filter(voter -> ids.contains(voter.getId()) && !dependentIds.contains(voter.getId()))
+                                .count()
+                > voters.size();
     }
 
     /** {@code version} is the newest policy that the node knows of this cluster. */
@@ -165,8 +192,10 @@ final class RollbackDetector {
                                 && member.getLinkAddress()
                                         .equals(hello.getGateway().getLinkAddress()))) {
             cause = description;
-        } else {
+            verdict.complete(null);
+        } else if (suspectedCause.isEmpty() || !suspicionProven || PolicyLineage.hasSegmentOf(policy, version)) {
             suspectedCause = description;
+            suspicionProven = PolicyLineage.hasSegmentOf(policy, version);
             suspicionTimer.cancel();
             suspicionTimer = context.getScheduler()
                     .schedule(SESSIONS.policyCollectionTimeout().toNanos(), () -> suspectedCause = "");

@@ -151,6 +151,33 @@ class MemberChangeTest {
     }
 
     @Test
+    void onlyTheChangeThatBeganTheEpochCanBeRepeated() {
+        group.createCluster(1, "old");
+        group.startController("new");
+        HttpResponse<String> first = group.changeMembers("old", List.of("new"), List.of("old"));
+        assertSuccess(first);
+
+        HttpResponse<String> repetition = group.changeMembers("new", List.of("new"), List.of("old"));
+
+        assertThat(repetition.body()).isEqualTo(first.body());
+        assertThat(group.changeMembers("new", List.of(), List.of("misspelled")).statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void changeWithAnUnknownParameterIsRefused() {
+        group.createCluster(1, "a");
+        assertSuccess(group.sendRequest("a", "POST", "/v1/keys", "{\"name\":\"key\",\"models\":[\"*\"]}"));
+
+        for (String uri :
+                List.of("/v1/keys/key?dry_run", "/v1/artifacts/sha256:" + "a".repeat(64) + "?min-idle-seconds=1")) {
+            assertThat(group.sendRequest("a", "DELETE", uri, "").body()).contains("unknown query parameter");
+        }
+
+        assertThat(group.getJson("a", "/v1/keys").path("keys")).hasSize(1);
+    }
+
+    @Test
     void retiredFollowerAcknowledgesOnlyOnceTheNewGroupRuns() {
         group.createCluster(1, "a", "b", "c");
         String leaderId = group.findLeader("a");

@@ -2,6 +2,7 @@ package com.dinvale.modelpool.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dinvale.modelpool.api.PolicyLineage;
 import com.dinvale.modelpool.api.PolicySnapshot;
 import com.dinvale.modelpool.api.proto.GatewayMember;
 import com.dinvale.modelpool.api.proto.GatewaySpec;
@@ -10,10 +11,13 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.PolicyVersion;
 import com.dinvale.modelpool.controller.service.LeaderContext;
 import com.dinvale.modelpool.core.VirtualScheduler;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RollbackDetectorTest {
     private static final long SECOND = 1_000_000_000;
@@ -98,6 +102,51 @@ class RollbackDetectorTest {
 
         assertThat(detector.awaitVerification()).isNotDone();
         assertThat(detector.getCause()).contains("unregistered has revision 6");
+    }
+
+    @Test
+    void gatewayThatHadAnEmptyDiskOverrulesNoNodeThatConnectsLater() {
+        RollbackDetector detector = createDetector(createPolicy("a"));
+        sendHello(detector, "a", 0, false);
+        clock.advanceBy(15 * SECOND);
+        assertThat(detector.awaitVerification()).isDone();
+
+        sendHello(detector, "unregistered", 6);
+        sendHello(detector, "a", 5);
+
+        assertThat(detector.getCause()).contains("unregistered has revision 6");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void majorityOverrulesNoLostRevisionOfAKnownLeader(long segmentId, boolean expectedRollback) {
+        RollbackDetector detector = createDetector(PolicyLineage.extendLineage(createPolicy("a"), 7, false));
+        sendHello(detector, "a", 5);
+
+        detector.recordHello(
+                NodeHello.newBuilder().setNodeId("worker").build(),
+                PolicyVersion.newBuilder()
+                        .setRevision(6)
+                        .setSegmentId(segmentId)
+                        .build());
+
+        assertThat(detector.getCause().contains("worker has revision 6")).isEqualTo(expectedRollback);
+    }
+
+    @Test
+    @ExpectedFailure(
+            journal = "bug-rollback-after-gateway-restart.md",
+            message = "the cause for which the leader stops")
+    void rollbackIsNoticedAlsoIfEveryNodeHasLostTheChange() {
+        // Revision 6 was acknowledged. The log is at 5 again, and every gateway has restarted with an empty disk.
+        RollbackDetector detector = createDetector(createPolicy("a", "b", "c"));
+        Stream.of("a", "b", "c").forEach(id -> sendHello(detector, id, 0, false));
+
+        clock.advanceBy(60 * SECOND);
+
+        assertThat(detector.getCause())
+                .as("the cause for which the leader stops")
+                .isNotEmpty();
     }
 
     @Test

@@ -62,6 +62,19 @@ class RollbackTest {
 
             cluster.getProcesses().startNode("gateway-1", false);
             waitForRefusal(cluster, "gateway-1");
+            for (String call : List.of(
+                    "GET /v1/pool",
+                    "GET /v1/keys",
+                    "GET /v1/snapshot",
+                    "POST /v1/members",
+                    "DELETE /v1/artifacts/sha256:" + "a".repeat(64))) {
+                String[] parts = call.split(" ", 2);
+                assertThat(cluster.getAdminClient()
+                                .sendRequest(parts[0], parts[1], null)
+                                .body())
+                        .as(call)
+                        .contains("confirm that no change was lost");
+            }
             assertThat(cluster.getAdminClient()
                             .sendRequest("POST", "/v1/snapshot/force", null)
                             .body())

@@ -53,11 +53,11 @@ public record AdminRequest(Author author, Map<String, String> parameters, String
     }
 
     /** Throws if the query has another parameter, so that a misspelled one, such as dry_run, changes nothing. */
-    public void checkParameters(String... names) {
+    void checkParameters(List<String> names) {
         for (String name : parameters.keySet()) {
-            if (!List.of(names).contains(name)) {
-                throw new InvalidInputException(
-                        "unknown query parameter '" + name + "'; the parameters are " + String.join(", ", names));
+            if (!names.contains(name)) {
+                throw new InvalidInputException("unknown query parameter '" + name + "'; the parameters are "
+                        + (names.isEmpty() ? "none" : String.join(", ", names)));
             }
         }
     }

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 public interface AdminRoutes {
     /**
      * Adds a route, such as {@code addRoute("GET", "/v1/models/{name}", ...)}. {@code GET} needs a token for viewing,
-     * and every other method one for changing.
+     * and every other method one for changing. Those accept only the query parameters that {@code pattern} lists, as in
+     * {@code /v1/gateways/{ids}?force}.
      */
     void addRoute(String method, String pattern, Handler handler);
 

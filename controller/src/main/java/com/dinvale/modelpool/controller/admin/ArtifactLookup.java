@@ -1,5 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
+import static com.dinvale.modelpool.controller.thresholds.ControllerThresholds.ADMIN;
+
 import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.controller.raft.Futures;
@@ -10,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,12 +77,16 @@ public final class ArtifactLookup {
             return CompletableFuture.completedFuture(Map.of());
         }
         return CompletableFuture.supplyAsync(() -> finder.apply(digests), executor)
+                .orTimeout(ADMIN.lookupTimeout().toNanos(), TimeUnit.NANOSECONDS)
                 .handle((found, failure) -> {
                     if (failure != null) {
                         throw new AdminException(
                                 503,
                                 "nothing has changed, because new digests need the store: "
-                                        + Futures.unwrapFailure(failure).getMessage());
+                                        + (failure instanceof TimeoutException
+                                                ? "no answer within "
+                                                        + ADMIN.lookupTimeout().toSeconds() + " s"
+                                                : Futures.unwrapFailure(failure).getMessage()));
                     }
                     return found;
                 });

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Authorizes and runs admin calls on the leader. Thread-safe. */
 public final class LeaderEndpoint {
+    /** With these, a token is checked, and an operator finds the gateways that the verification waits for. */
+    private static final Set<String> DIAGNOSTIC_PATHS = Set.of("/v1/gateways", "/v1/status", "/v1/events", "/v1/store");
 
     private final Executor loop;
     private final Executor executor;
@@ -48,8 +50,9 @@ public final class LeaderEndpoint {
                                 return CompletableFuture.completedFuture(ForwardedReply.getDefaultInstance());
                             }
                             // A deposed leader would accept a revoked token, and report a stale state.
-                            return leader.writer()
-                                    .readState()
+                            return (needsVerifiedHistory(call)
+                                            ? leader.writer().readVerifiedState()
+                                            : leader.writer().readState())
                                     .handle((state, failure) -> failure != null
                                             ? CompletableFuture.completedFuture(convertReadFailure(failure))
                                             : runRoute(leader.routes(), call, authorizeCall(call, state)))
@@ -57,6 +60,14 @@ public final class LeaderEndpoint {
                         },
                         loop)
                 .exceptionally(Replies::convertFailure);
+    }
+
+    /** Returns whether {@code call} relies on the policy without an acknowledgement, which the gateways would withhold. */
+    private static boolean needsVerifiedHistory(ForwardedCall call) {
+        String path = new QueryStringDecoder(call.getUri()).path();
+        return call.getMethod().equals("GET")
+                ? !DIAGNOSTIC_PATHS.contains(path)
+                : (path.equals("/v1/members") || path.startsWith("/v1/artifacts/"));
     }
 
     /** Any failure but a refusal means that the term has ended, so the next leader may take the call. */

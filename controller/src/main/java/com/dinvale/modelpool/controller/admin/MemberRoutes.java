@@ -1,6 +1,7 @@
 package com.dinvale.modelpool.controller.admin;
 
 import com.dinvale.modelpool.api.Address;
+import com.dinvale.modelpool.api.Digests;
 import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.proto.ControllerMember;
 import com.dinvale.modelpool.api.proto.ForwardedCall;
@@ -9,8 +10,11 @@ import com.dinvale.modelpool.api.proto.GroupOrigin;
 import com.dinvale.modelpool.api.proto.MemberStatus;
 import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.RaftGroupSpec;
+import com.dinvale.modelpool.api.proto.UnacknowledgedChange;
 import com.dinvale.modelpool.controller.raft.EpochOperations;
 import com.dinvale.modelpool.core.policy.ChangeRefusedException;
+import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +108,13 @@ public final class MemberRoutes {
                 status.getNotReadyCause());
     }
 
+    private static EpochView describeEpoch(RaftGroupSpec group, ReplicatedState state) {
+        return describeEpoch(GroupOrigin.newBuilder()
+                .setGroup(group)
+                .setState(state.message())
+                .build());
+    }
+
     private static EpochView describeEpoch(GroupOrigin origin) {
         return describeEpoch(origin, List.of());
     }
@@ -124,20 +135,36 @@ public final class MemberRoutes {
 
     /** The old group commits its successor as its last entry, so the new one starts from its complete state. */
     private CompletableFuture<?> changeMembers(AdminRequest request, StateWriter writer, RaftGroupSpec group) {
-        List<ControllerMember> members = selectMembers(request.parseBody(), group);
+        JsonNode body = request.parseBody();
+        // The commit ends this term, so the entry is never removed. It counts only in the epoch that it has begun.
+        UnacknowledgedChange entry = UnacknowledgedChange.newBuilder()
+                .setRequestSha256(hashChange(body))
+                .setRevision(group.getEpoch() << ReplicatedState.EPOCH_SHIFT)
+                .build();
+        if (writer.getState().message().getUnacknowledgedChangesList().contains(entry)) {
+            return CompletableFuture.completedFuture(describeEpoch(group, writer.getState()));
+        }
+        List<ControllerMember> members = selectMembers(body, group);
         return CompletableFuture.supplyAsync(() -> operations.prepareSuccessor(group, members), executor)
                 .thenComposeAsync(
                         successor -> writer.commitChange(
                                         request.author(),
                                         state -> state.createHandover(successor)
+                                                .setUnacknowledgedChange(entry)
                                                 .setHistory(Commands.createHistoryEntry(
                                                         request.author(),
                                                         "set the controllers to " + listIds(members))))
-                                .thenApply(state -> describeEpoch(GroupOrigin.newBuilder()
-                                        .setGroup(successor)
-                                        .setState(state.message())
-                                        .build())),
+                                .thenApply(state -> describeEpoch(successor, state)),
                         loop);
+    }
+
+    private static ByteString hashChange(JsonNode body) {
+        List<Object> fields = List.of(
+                body.path("remove").valueStream().toList(),
+                body.path("add").findValues("id"),
+                body.path("add").findValues("raft"));
+        return ByteString.copyFrom(
+                Digests.createSha256().digest(JsonMapper.shared().writeValueAsBytes(fields)));
     }
 
     private static List<ControllerMember> selectMembers(JsonNode body, RaftGroupSpec group) {

@@ -19,7 +19,6 @@ import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.PoolChange;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.policy.ReserveCheck;
-import com.dinvale.modelpool.transport.NodeLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,11 +31,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the pool. {@link LeaderEndpoint} has confirmed the leadership before a route runs. */
 public final class PoolRoutes {
+    private static final String CHANGE_QUERY = "?dry_run&prune&reapprove&summary";
 
     private final StateWriter writer;
     private final ArtifactLookup store;
@@ -44,10 +45,18 @@ public final class PoolRoutes {
     private final BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck;
 
     private final Supplier<Map<String, Integer>> memberPoller;
-    private final NodeLoop loop;
+    private final Executor loop;
+    private final LongSupplier clock;
     private final Executor executor;
     private final UnconfirmedChanges unconfirmed;
     private final long termStartNanos;
+
+    /** The latest arrival of a request whose pool was accepted. */
+    private long acceptedArrivalNanos;
+
+    /** A request that replaces the pool. {@code entry} is null in a dry run. */
+    private record Submission(
+            AdminRequest request, @Nullable UnacknowledgedChange entry, long arrivalNanos) {}
 
     /** The reply to a change. */
     record ChangeResult(long revision, List<String> changes) {}
@@ -61,8 +70,10 @@ public final class PoolRoutes {
             ArtifactLookup store,
             BiConsumer<ReplicatedState, List<ModelPolicy>> reserveCheck,
             Supplier<Map<String, Integer>> memberPoller,
-            NodeLoop loop,
+            Executor loop,
+            LongSupplier clock,
             Executor executor) {
+        this.clock = clock;
         this.writer = writer;
         this.store = store;
         this.reserveCheck = reserveCheck;
@@ -70,7 +81,8 @@ public final class PoolRoutes {
         this.loop = loop;
         this.executor = executor;
         unconfirmed = new UnconfirmedChanges(writer);
-        termStartNanos = loop.getNanos();
+        termStartNanos = clock.getAsLong();
+        acceptedArrivalNanos = termStartNanos;
     }
 
     /** Parses a pool and looks its digest up, so that the first change loads no classes and opens no connection to the store. */
@@ -90,9 +102,9 @@ public final class PoolRoutes {
         });
         routes.addRoute(
                 "PUT",
-                "/v1/pool",
+                "/v1/pool" + CHANGE_QUERY,
                 request -> replacePool(request, () -> createChange(request, parsePool(request), null)));
-        routes.addRoute("PUT", "/v1/snapshot", request -> {
+        routes.addRoute("PUT", "/v1/snapshot" + CHANGE_QUERY, request -> {
             ReplicatedState state = writer.getState();
             return replacePool(request, () -> {
                 Backup backup = Backup.parseTree(request.parseBody());
@@ -175,9 +187,9 @@ public final class PoolRoutes {
     }
 
     private CompletableFuture<?> replacePool(AdminRequest request, Supplier<PoolChange> parser) {
-        request.checkParameters("dry_run", "prune", "reapprove", "summary");
         if (request.hasFlag("dry_run")) {
-            return parseAndCommit(request, null, parser).thenApply(UnconfirmedChanges.Change::reply);
+            return parseAndCommit(new Submission(request, null, clock.getAsLong()), parser)
+                    .thenApply(UnconfirmedChanges.Change::reply);
         }
         return unconfirmed.runChange(
                 request,
@@ -185,8 +197,8 @@ public final class PoolRoutes {
                 attempt -> attempt.earlier()
                         .flatMap(earlier -> findLastChange(earlier.getRevision()))
                         .map(CompletableFuture::completedFuture)
-                        .orElseGet(() ->
-                                parseAndCommit(request, attempt.createEntry().build(), parser)));
+                        .orElseGet(() -> parseAndCommit(
+                                new Submission(request, attempt.createEntry().build(), clock.getAsLong()), parser)));
     }
 
     /** Returns the change of {@code revision}, unless a later one has changed the models. */
@@ -200,9 +212,9 @@ public final class PoolRoutes {
                         state.policy().getRevision(), new ChangeResult(revision, List.copyOf(entry.getChangesList()))));
     }
 
-    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. {@code entry} is null in a dry run. */
+    /** Parses the models off the loop, and looks their new digests up before the change joins the queue of writes. */
     private CompletableFuture<UnconfirmedChanges.Change> parseAndCommit(
-            AdminRequest request, @Nullable UnacknowledgedChange entry, Supplier<PoolChange> parser) {
+            Submission submission, Supplier<PoolChange> parser) {
         ReplicatedState state = writer.getState();
         return CompletableFuture.supplyAsync(
                         () -> {
@@ -213,15 +225,12 @@ public final class PoolRoutes {
                             return change;
                         },
                         executor)
-                .thenComposeAsync(change -> lookUpAndCommit(request, entry, change, Set.of()), loop);
+                .thenComposeAsync(change -> lookUpAndCommit(submission, change, Set.of()), loop);
     }
 
     /** Looks up the digests of {@code change} that it approves anew for any model, and {@code requiredDigests}. */
     private CompletableFuture<UnconfirmedChanges.Change> lookUpAndCommit(
-            AdminRequest request,
-            @Nullable UnacknowledgedChange entry,
-            PoolChange change,
-            Set<String> requiredDigests) {
+            Submission submission, PoolChange change, Set<String> requiredDigests) {
         PolicySnapshot current = writer.getState().policy();
         List<String> digests = change.models().stream()
                 .flatMap(model -> ModelSchema.listDigests(model).stream()
@@ -229,28 +238,24 @@ public final class PoolRoutes {
                                 || current.findApproval(model.getName(), digest) == null))
                 .distinct()
                 .toList();
-        long startNanos = loop.getNanos();
+        long startNanos = clock.getAsLong();
         return store.findArtifacts(digests)
                 .thenComposeAsync(
                         found -> commitPool(
-                                request,
-                                entry,
-                                change,
-                                new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
+                                submission, change, new ArtifactLookup.Result(Set.copyOf(digests), found, startNanos)),
                         loop);
     }
 
     private CompletableFuture<UnconfirmedChanges.Change> commitPool(
-            AdminRequest request,
-            @Nullable UnacknowledgedChange entry,
-            PoolChange change,
-            ArtifactLookup.Result lookup) {
+            Submission submission, PoolChange change, ArtifactLookup.Result lookup) {
+        AdminRequest request = submission.request();
+        UnacknowledgedChange entry = submission.entry();
         List<String> changes = new ArrayList<>();
         return writer.commitChange(request.author(), state -> {
                     PolicySnapshot current = state.policy();
                     change.checkPreconditions(current, state.message().getRevocationsList());
                     List<ModelPolicy> models = change.resolveModels(
-                            current, lookup.collectArtifacts(change, current.getPolicy(), loop.getNanos()));
+                            current, lookup.collectArtifacts(change, current.getPolicy(), clock.getAsLong()));
                     reserveCheck.accept(state, models);
                     changes.addAll(PoolDiff.describeChanges(current.getPolicy().getModelsList(), models));
                     StateCommand.Builder command = Commands.createPolicyChange(
@@ -264,24 +269,43 @@ public final class PoolRoutes {
                     if (command != null && change.backup() != null) {
                         command.addAllRollouts(BackupMerge.listRolloutRecords(state, change.backup(), models));
                     }
-                    return entry == null || command == null ? null : command.setUnacknowledgedChange(entry);
+                    if (entry == null) {
+                        return null;
+                    }
+                    if (command != null) {
+                        checkNotOvertaken(submission);
+                        command.setUnacknowledgedChange(entry);
+                    }
+                    acceptedArrivalNanos = Math.max(acceptedArrivalNanos, submission.arrivalNanos());
+                    return command;
                 })
                 .thenApply(state -> new UnconfirmedChanges.Change(
                         state.policy().getRevision(),
                         new ChangeResult(state.policy().getRevision(), changes)))
                 .exceptionallyCompose(failure -> switch (Futures.unwrapFailure(failure)) {
                     case ArtifactLookup.IncompleteException incomplete ->
-                        lookUpAndCommit(request, entry, change, incomplete.getRequiredDigests());
+                        lookUpAndCommit(submission, change, incomplete.getRequiredDigests());
                     case ReserveCheck.CapacityException _
-                    when loop.getNanos() - termStartNanos
+                    when clock.getAsLong() - termStartNanos
                             < SESSIONS.workerConnectTimeout().toNanos() ->
                         CompletableFuture.completedFuture(true)
                                 .thenComposeAsync(
-                                        _ -> commitPool(request, entry, change, lookup),
+                                        _ -> commitPool(submission, change, lookup),
                                         CompletableFuture.delayedExecutor(
                                                 ADMIN.capacityRetryDelay().toMillis(), TimeUnit.MILLISECONDS, loop));
                     default -> CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** The caller of a slow request may have given up and sent a later one, which the first must not revert. */
+    private void checkNotOvertaken(Submission submission) {
+        if (acceptedArrivalNanos - submission.arrivalNanos()
+                > ADMIN.maxReordering().toNanos()) {
+            throw new AdminException(
+                    503,
+                    "nothing has changed, because a later request has set the pool while this one was waiting;"
+                            + " repeat it only to replace that pool");
+        }
     }
 
     /** Accepts a revision with or without the quotes of an entity tag. */

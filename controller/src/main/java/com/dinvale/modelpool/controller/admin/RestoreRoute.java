@@ -40,11 +40,12 @@ public final class RestoreRoute {
 
     public void registerRoute(AdminRoutes routes) {
         routes.addRoute(
-                "POST", "/v1/snapshot/force", request -> CompletableFuture.completedFuture(forceRestore(request)));
+                "POST",
+                "/v1/snapshot/force?epoch&keep_models&reapprove&accept_lost_revocations",
+                request -> CompletableFuture.completedFuture(forceRestore(request)));
     }
 
     private MemberRoutes.EpochView forceRestore(AdminRequest request) {
-        request.checkParameters("epoch", "keep_models", "reapprove", "accept_lost_revocations");
         Backup backup = request.body().hasRemaining() ? Backup.parseTree(request.parseBody()) : null;
         long minimumEpoch = Math.max(request.getLong("epoch", 0), backup == null ? 0 : backup.epoch() + 2);
         CompletableFuture<GatewayPoll> poll = gatewayPolls.get();

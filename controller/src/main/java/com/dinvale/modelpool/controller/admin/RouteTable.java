@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the handler of a method and a path. */
@@ -20,7 +21,21 @@ public final class RouteTable implements AdminRoutes {
 
     @Override
     public void addRoute(String method, String pattern, Handler handler) {
-        routes.add(new Route(method, List.of(pattern.split("/", -1)), handler, false));
+        QueryStringDecoder uri = new QueryStringDecoder(pattern);
+        List<String> segments = List.of(uri.path().split("/", -1));
+        Stream<String> variableNames =
+                segments.stream().filter(segment -> segment.startsWith("{")).map(RouteTable::getVariableName);
+        List<String> names =
+                Stream.concat(variableNames, uri.parameters().keySet().stream()).toList();
+        Handler checkedHandler = request -> {
+            request.checkParameters(names);
+            return handler.handleRequest(request);
+        };
+        routes.add(new Route(method, segments, method.equals("GET") ? handler : checkedHandler, false));
+    }
+
+    private static String getVariableName(String segment) {
+        return segment.substring(1, segment.length() - 1);
     }
 
     @Override
@@ -56,7 +71,7 @@ public final class RouteTable implements AdminRoutes {
         for (int index = 0; index < segments.length; index++) {
             String expected = route.segments().get(index);
             if (expected.startsWith("{") && !segments[index].isEmpty()) {
-                variables.put(expected.substring(1, expected.length() - 1), segments[index]);
+                variables.put(getVariableName(expected), segments[index]);
             } else if (!expected.equals(segments[index])) {
                 return null;
             }

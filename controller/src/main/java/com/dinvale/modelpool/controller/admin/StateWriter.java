@@ -16,6 +16,11 @@ public interface StateWriter {
     /** Completes with the state after a linearizable read that began after this call; fails if the log has lost changes. */
     CompletableFuture<ReplicatedState> readState();
 
+    /** As {@link #readState}, but also fails while it is unknown whether the log has lost changes. */
+    default CompletableFuture<ReplicatedState> readVerifiedState() {
+        return readState();
+    }
+
     /**
      * Commits the command that {@code decision} derives from the newest state; null commits nothing. Serialized. Fails if
      * that state no longer has the token of {@code author}.

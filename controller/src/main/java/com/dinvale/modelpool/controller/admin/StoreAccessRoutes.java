@@ -61,7 +61,7 @@ public final class StoreAccessRoutes {
         routes.addRoute("GET", "/v1/store", _ -> CompletableFuture.completedFuture(location));
         routes.addRoute("GET", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.READ));
         routes.addRoute("POST", "/v1/store/grant", request -> issueGrant(request.author(), StoreGrant.Access.WRITE));
-        routes.addRoute("DELETE", "/v1/artifacts/{digest}", this::deleteArtifact);
+        routes.addRoute("DELETE", "/v1/artifacts/{digest}?min_idle_seconds", this::deleteArtifact);
     }
 
     /** Completes when every grant that this or an earlier leader has issued to the token {@code name} has expired. */

@@ -60,7 +60,7 @@ public final class FenceService implements LeaderService {
     @Override
     public void registerRoutes(AdminRoutes routes) {
         routes.addRoute("GET", "/v1/gateways", _ -> CompletableFuture.completedFuture(listGateways()));
-        routes.addRoute("DELETE", "/v1/gateways/{ids}", this::removeGateways);
+        routes.addRoute("DELETE", "/v1/gateways/{ids}?force", this::removeGateways);
     }
 
     private GatewayList listGateways() {

@@ -45,6 +45,8 @@ public final class ControllerThresholds {
             /* maxQueuedWrites= */ 1024,
             /* capacityRetryDelay= */ Duration.ofMillis(100),
             /* restoreLookupTimeout= */ Duration.ofSeconds(10),
+            /* lookupTimeout= */ Duration.ofSeconds(100),
+            /* maxReordering= */ Duration.ofSeconds(1),
             /* queryTimeFactor= */ 5,
             /* queryNanosPerByte= */ 20,
             /* queryBurst= */ Duration.ofMillis(500),
@@ -138,6 +140,8 @@ public final class ControllerThresholds {
      * @param capacityRetryDelay while workers still connect, a change that lacks capacity is checked again after this
      *     long
      * @param restoreLookupTimeout for the lookup of artifacts in a forced restore
+     * @param lookupTimeout for any lookup of artifacts; its 503 precedes {@code forwardTimeout}
+     * @param maxReordering a pool may replace that of a request which arrived this much later; such calls are concurrent
      * @param queryTimeFactor a large query is charged this multiple of its duration, which bounds its share of the
      *     event loop
      * @param queryNanosPerByte charged for each caller: 50 MB/s in all, which leaves bandwidth for Raft on the links
@@ -154,6 +158,8 @@ public final class ControllerThresholds {
             int maxQueuedWrites,
             Duration capacityRetryDelay,
             Duration restoreLookupTimeout,
+            Duration lookupTimeout,
+            Duration maxReordering,
             int queryTimeFactor,
             int queryNanosPerByte,
             Duration queryBurst,

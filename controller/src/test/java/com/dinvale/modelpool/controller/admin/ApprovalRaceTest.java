@@ -24,12 +24,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An approval, a revocation and a deletion from the store that overlap. */
@@ -38,6 +41,7 @@ class ApprovalRaceTest implements StateWriter {
     private static final String NEW = "sha256:" + "b".repeat(64);
 
     private final NodeLoop loop = new NodeLoop("leader");
+    private final AtomicLong clockNanos = new AtomicLong();
     private final RouteTable routes = new RouteTable();
     private final Set<String> storedDigests = new ConcurrentSkipListSet<>(Set.of(OLD, NEW));
     private final CompletableFuture<Boolean> lookupStarted = new CompletableFuture<>();
@@ -48,7 +52,14 @@ class ApprovalRaceTest implements StateWriter {
     @BeforeEach
     void approveOldDigest() {
         Executor executor = Thread::startVirtualThread;
-        new PoolRoutes(this, new ArtifactLookup(this::findArtifacts, executor), (_, _) -> {}, Map::of, loop, executor)
+        new PoolRoutes(
+                        this,
+                        new ArtifactLookup(this::findArtifacts, executor),
+                        (_, _) -> {},
+                        Map::of,
+                        loop,
+                        clockNanos::get,
+                        executor)
                 .registerRoutes(routes);
         approveDigests(OLD).join();
     }
@@ -81,6 +92,23 @@ class ApprovalRaceTest implements StateWriter {
         lookupReleased.complete(true);
         approval.join();
         assertThat(state.policy().findApproval("model", OLD)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callThatWaitsForTheStoreRevertsNoLaterOne(boolean laterCallChangesThePool) {
+        CompletableFuture<?> abandoned = approveDigests(NEW);
+        lookupStarted.join();
+        clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+        (laterCallChangesThePool ? approveDigests() : approveDigests(OLD)).join();
+        Policy acknowledged = state.policy().getPolicy();
+
+        lookupReleased.complete(true);
+
+        assertThatThrownBy(abandoned::join).hasMessageContaining("nothing has changed");
+        assertThat(state.policy().getPolicy()).isEqualTo(acknowledged);
+        approveDigests(NEW).join();
+        assertThat(state.policy().findApproval("model", NEW)).isNotNull();
     }
 
     @Test

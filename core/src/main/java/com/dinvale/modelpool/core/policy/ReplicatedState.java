@@ -179,8 +179,8 @@ public record ReplicatedState(ControllerState message, PolicySnapshot policy, Ro
     public StateCommand.Builder createHandover(RaftGroupSpec successor) {
         return StateCommand.newBuilder()
                 .setSuccessor(successor)
-                .setPolicyUpdate(
-                        createUpdate(policy.getPolicy().toBuilder().setRevision(successor.getEpoch() << EPOCH_SHIFT)));
+                .setPolicyUpdate(createUpdate(PolicyLineage.skipToRevision(
+                        policy.getPolicy().toBuilder(), successor.getEpoch() << EPOCH_SHIFT)));
     }
 
     /** Returns this state as the start of {@code epoch}: newer than any earlier revision, and not yet fenced. */

@@ -1,0 +1,9 @@
+# A repeated change of members got 404 or 409
+
+**Found by** a model-run review. A 503 asks for a repetition, but a committed `members replace` then failed with "there is no member".
+
+**Cause.** Unlike [other changes](bug-repeat-after-503.md), it left no record of its request.
+
+**Fix.** The handover records the request's hash. An identical request succeeds while the epoch that it began lasts. Accepting every request that is already in effect was rejected, because a misspelled `members remove` would succeed.
+
+**Test.** `MemberChangeTest.onlyTheChangeThatBeganTheEpochCanBeRepeated`.
