@@ -65,7 +65,7 @@ final class ModelQuota {
     private boolean exceedsBacklogLimit(long nowNanos) {
         return nowNanos < backlogUntilNanos
                 && peers.ownShare < 1
-                && share.localDemand.getLevel(nowNanos) > Math.max(peakBeforePause, share.getBurst() / 3);
+                && share.localDemand.getLevel(nowNanos) > Math.max(peakBeforePause, share.getOwnCapacity() / 2);
     }
 
     void acquireToken(boolean duplicate, TokenCallback callback, long nowNanos) {

@@ -110,10 +110,6 @@ final class ShareAggregate {
         if (collecting) {
             collecting = !loans.isAnswered(nowNanos);
             answerDeferredRequests(nowNanos);
-            if (!collecting && !closing && share.getOwnCapacity() < THRESHOLDS.minKeptTokens()) {
-                // Small shares run out by chance, so the lenders get theirs back as soon as the waiters have tokens.
-                adjustLoans(nowNanos);
-            }
         }
     }
 
@@ -128,7 +124,6 @@ final class ShareAggregate {
 
     void grantTokens(PeerSession peer, TokenRequest request, long nowNanos) {
         Account account = accounts.computeIfAbsent(peer, _ -> new Account());
-        boolean wasDeferred = account.deferredRequest != null;
         account.deferredRequest = null;
         if (request.getWaitingCount() + request.getDebtCount() > Math.max(0, bucket.getTokens(nowNanos))) {
             collectShares(true, nowNanos);
@@ -136,17 +131,6 @@ final class ShareAggregate {
                 account.deferredRequest = request;
                 return;
             }
-        }
-        // The bucket loses a round trip of its refill to escrow, so a request that it cannot cover waits for that refill.
-        long delayNanos = Math.min(peer.roundTripNanos, (THRESHOLDS.waitTimeoutNanos() - peer.roundTripNanos) / 2);
-        if (!wasDeferred && delayNanos > 0 && nowNanos >= overloadedUntilNanos && request.getWaitingCount() > Math.max(0, bucket.getTokens(nowNanos))) {
-            account.deferredRequest = request;
-            peers.schedule(delayNanos, timeNanos -> {
-                if (request.equals(account.deferredRequest)) {
-                    grantTokens(peer, request, timeNanos);
-                }
-            });
-            return;
         }
         int heldCount = settleAccount(account, request, nowNanos);
         if (request.getRequestId() == 0) {
