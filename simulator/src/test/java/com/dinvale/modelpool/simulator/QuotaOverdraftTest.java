@@ -170,4 +170,59 @@ class QuotaOverdraftTest {
                 .as("admissions of isolated gateways")
                 .isLessThanOrEqualTo(2 * RATE + 2 * BURST);
     }
+
+    /** Cuts the first gateway off from the others, and returns those. It keeps its lease, and so its share. */
+    private List<GatewayNode> isolateFirstGateway() {
+        List<GatewayNode> others = world.gateways.subList(1, world.gateways.size());
+        for (GatewayNode other : others) {
+            world.network.changeBlock(world.gateways.getFirst(), other, 1);
+            world.network.changeBlock(other, world.gateways.getFirst(), 1);
+        }
+        return others;
+    }
+
+    private Decisions sendRequests(List<GatewayNode> gateways, int rate, int seconds) {
+        Decisions decisions = new Decisions();
+        for (int index = 0; index < rate * seconds; index++) {
+            world.selectRandom(gateways).getQuotas().acquireToken(MODEL, false, decisions);
+            world.time.advanceBy(SECOND / rate);
+        }
+        return decisions;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2 * RATE, 10 * RATE})
+    void gatewaysThatReachEachOtherShareOneCriticalQuota(int offeredRate) {
+        startPool(Priority.CRITICAL);
+        List<GatewayNode> connected = isolateFirstGateway();
+
+        Decisions decisions = sendRequests(connected, offeredRate, 60);
+
+        assertThat(decisions.grantedCount + decisions.overdrawnCount).isBetween(60 * RATE, 63 * RATE + BURST);
+        sendRequests(connected, RATE / 2, 3);
+        assertThat(sendRequests(connected.subList(0, 1), RATE, 10).deniedCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 900, 3000})
+    void gatewaysThatReachEachOtherAdmitAWholeCriticalQuotaThroughPauses(int pauseMillis) {
+        startPool(Priority.CRITICAL);
+        List<GatewayNode> connected = isolateFirstGateway();
+        for (int round = 0; round < 10; round++) {
+            connected.getFirst().setPaused(true);
+            world.time.schedule(
+                    pauseMillis * MILLISECOND, () -> connected.getFirst().setPaused(false));
+            Decisions decisions = new Decisions();
+            for (int index = 0; index < 5 * RATE; index++) {
+                world.selectRandom(connected.stream()
+                                .filter(GatewayNode::isRunning)
+                                .toList())
+                        .getQuotas()
+                        .acquireToken(MODEL, false, decisions);
+                world.time.advanceBy(SECOND / RATE);
+            }
+
+            assertThat(decisions.deniedCount).isZero();
+        }
+    }
 }

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** Decides one model's requests at one gateway. {@link QuotaProtocol} gets the tokens that the own bucket lacks. */
 final class ModelQuota {
     final QuotaProtocol protocol;
+    final GroupCeiling groupCeiling;
     private final PeerGroup peers;
     private final ModelShare share;
 
-    /** For a critical model: the whole quota, which is this gateway's only limit while contact is lost. */
+    /** For a critical model: the whole quota, which is this gateway's only limit while it reaches no other. */
     private final TokenBucket ceiling = new TokenBucket();
 
     /** For a critical model: limits the duplicates that are admitted without a token, since any caller can mark one. */
@@ -27,16 +28,20 @@ final class ModelQuota {
         this.peers = peers;
         this.share = share;
         protocol = new QuotaProtocol(peers, share, roleListener);
+        groupCeiling = new GroupCeiling(peers, share);
+        groupCeiling.resetLimits(nowNanos);
         setPolicy(share.getPolicy(), nowNanos);
         ceiling.addTokens(share.getBurst(), nowNanos);
         duplicates.addTokens(share.getBurst(), nowNanos);
     }
 
     void setPolicy(ModelPolicy policy, long nowNanos) {
-        if (!share.hasSameQuota(policy)) {
-            overdraftRenewalNanos = Long.MIN_VALUE;
-        }
+        boolean quotaChanged = !share.hasSameQuota(policy);
         share.setPolicy(policy, nowNanos);
+        if (quotaChanged) {
+            overdraftRenewalNanos = Long.MIN_VALUE;
+            groupCeiling.resetLimits(nowNanos);
+        }
         ceiling.setLimits(policy.getQuotaRate(), policy.getQuotaBurst(), nowNanos);
         duplicates.setLimits(policy.getQuotaRate() * THRESHOLDS.shortFraction(), policy.getQuotaBurst(), nowNanos);
     }
@@ -96,8 +101,15 @@ final class ModelQuota {
                 return;
             }
             covered = protocol.incurDebt(nowNanos);
+        } else if (!covered && groupCeiling.isExhausted(nowNanos)) {
+            share.denyToken(callback, Long.MAX_VALUE);
+            return;
         }
         ceiling.takeTokens(1, nowNanos);
+        // The requests in the backlog of a pause were sent earlier, and must not cause refusals at the other gateways.
+        if (peers.isDegraded(nowNanos) && nowNanos >= backlogUntilNanos) {
+            groupCeiling.recordOwnAdmission(nowNanos);
+        }
         if (covered) {
             callback.onTokenGranted();
         } else {

@@ -273,7 +273,9 @@ public final class QuotaManager {
         updatePeerShare(session, nowNanos);
         for (QuotaEntry entry : batch.getEntriesList()) {
             ModelQuota model = models.get(entry.getModel());
-            if (model != null) {
+            if (model != null && entry.hasAdmittedCount()) {
+                model.groupCeiling.chargeAdmissions(entry.getAdmittedCount(), nowNanos);
+            } else if (model != null) {
                 model.protocol.onEntry(session, entry, echoNanos, nowNanos);
             }
         }

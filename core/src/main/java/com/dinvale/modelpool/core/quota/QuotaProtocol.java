@@ -278,7 +278,7 @@ final class QuotaProtocol {
             case TOKEN_REQUEST -> onTokenRequest(peer, entry.getTokenRequest(), nowNanos);
             case TOKEN_REPLY -> onTokenReply(peer, entry.getTokenReply(), nowNanos);
             case TOKEN_HANDOVER -> share.acceptTokens(entry.getTokenHandover(), echoNanos, nowNanos);
-            case BODY_NOT_SET -> {}
+            case ADMITTED_COUNT, BODY_NOT_SET -> {}
         }
     }
 
