@@ -225,4 +225,35 @@ class QuotaOverdraftTest {
             assertThat(decisions.deniedCount).isZero();
         }
     }
+
+    /** Every gateway stalls for a fifth of the time, and then reads the requests that have arrived meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300})
+    void frequentStallsOfManyGatewaysRefuseNoCriticalRequestWithinTheQuota(int maxStallMillis) {
+        world.startGateways(40, MILLISECOND);
+        Operator operator = new Operator(world);
+        operator.applyPool(List.of(operator.createModel(MODEL, 36_000, 9000)
+                .setPriority(Priority.CRITICAL)
+                .build()));
+        world.time.advanceBy(4 * SECOND);
+        Decisions decisions = new Decisions();
+        int[] backlogCounts = new int[world.gateways.size()];
+        for (int millis = 0; millis < 10_000; millis++) {
+            world.random.ints(30, 0, backlogCounts.length).forEach(index -> backlogCounts[index]++);
+            for (int index = 0; index < backlogCounts.length; index++) {
+                GatewayNode gateway = world.gateways.get(index);
+                for (; gateway.isRunning() && backlogCounts[index] > 0; backlogCounts[index]--) {
+                    gateway.getQuotas().acquireToken(MODEL, false, decisions);
+                }
+                if (gateway.isRunning() && world.drawChance(0.5 / maxStallMillis)) {
+                    gateway.setPaused(true);
+                    world.time.schedule(
+                            world.random.nextLong(maxStallMillis * MILLISECOND), () -> gateway.setPaused(false));
+                }
+            }
+            world.time.advanceBy(MILLISECOND);
+        }
+
+        assertThat(decisions.deniedCount).as("refusals within the quota").isZero();
+    }
 }

@@ -228,6 +228,9 @@ final class Attempt<P> {
         boolean stalled = elapsedNanos - creditNanos > Math.max(creditNanos, model.getToleranceNanos());
         if (progress != null && progress.getRunNanos() > peers.getLateNanos()) {
             reportExecution(progress.getRunNanos(), progress.getCpuNanos());
+        } else if (progress != null && progress.getRunNanos() > Math.max(meanNanos / 2, 2 * computedNanos)) {
+            // With a constant service time, the first probe precedes the lateness.
+            peers.recordReport(replica.workerId, Pace.STALLED, model.gateway.scheduler.getNanos());
         }
         stalled &= progress == null || !arePeersStalled();
         if (progress != null && progress.getRunNanos() > (stalled ? 0 : peers.getLateNanos())) {

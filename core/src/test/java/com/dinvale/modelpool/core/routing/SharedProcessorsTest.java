@@ -5,6 +5,9 @@ import static com.dinvale.modelpool.core.routing.VirtualPool.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dinvale.modelpool.api.proto.Priority;
+import com.dinvale.modelpool.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,21 @@ class SharedProcessorsTest {
         pool.clock.advanceBy(121 * SECOND);
 
         assertThat(traffic.getSuccessRatio(0, 120)).isEqualTo(1);
+    }
+
+    @Test
+    void batchThatExceedsTheProcessorsOfAQuietPoolIsNotHedgedPastItsDeadline() {
+        addHost(20, 5);
+        for (int count = 0; count < 2000; count++) {
+            pool.sendRequest(0, "model");
+            pool.clock.advanceBy(20 * MILLISECOND);
+        }
+        List<VirtualPool.Request> batch = IntStream.range(0, 22)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(batch).extracting(VirtualPool.Request::getStatus).containsOnly("OK");
     }
 
     @Test
@@ -77,5 +95,45 @@ class SharedProcessorsTest {
         }
 
         assertThat(traffic.getSuccessRatio(0, 120)).isGreaterThan(0.999);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-withheld-cpu-time.md", message = "admitted requests without a result")
+    void requestsBeyondTheWithheldProcessorsAreRefusedInsteadOfTimingOut() {
+        SharedProcessors processors = addHost(20, 8);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 120, 1, 0, 1);
+        pool.clock.advanceBy(5 * SECOND);
+        processors.processorCount = 3;
+        pool.clock.advanceBy(11 * SECOND);
+
+        assertThat(traffic.selectRequests(5, 15)
+                        .filter(request -> request.getStatus().equals("DEADLINE"))
+                        .count())
+                .as("admitted requests without a result")
+                .isLessThan(traffic.selectRequests(5, 15).count() / 100);
+    }
+
+    @Test
+    void inputsThatBlockWithoutComputingDoNotLimitOtherRequests() {
+        SharedProcessors processors = addHost(20, 40);
+        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 100, 1, 0);
+        pool.clock.advanceBy(2 * SECOND);
+        traffic.rate = 0;
+        pool.clock.advanceBy(SECOND);
+        // A gateway cannot tell this from inputs on which the model waits for a lock or a socket.
+        processors.processorCount = 0.1;
+        for (int count = 0; count < 30; count++) {
+            pool.sendRequest(0, "model");
+            pool.clock.advanceBy(10 * MILLISECOND);
+        }
+        pool.clock.advanceBy(200 * MILLISECOND);
+        processors.processorCount = 40;
+        List<VirtualPool.Request> batch = IntStream.range(0, 20)
+                .mapToObj(_ -> pool.sendRequest(0, "model"))
+                .toList();
+        pool.clock.advanceBy(SECOND);
+
+        assertThat(batch.stream().filter(VirtualPool.Request::hasResult).count())
+                .isEqualTo(20);
     }
 }

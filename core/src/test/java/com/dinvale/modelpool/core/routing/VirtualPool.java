@@ -518,6 +518,8 @@ final class VirtualPool {
         boolean closed;
         int dispatchCount;
         long lastAttemptId;
+        long lastMaxWaitNanos;
+        long lastFreeInNanos;
 
         /** Each result takes this long to arrive, while small messages overtake it. */
         long resultTransitNanos;
@@ -534,6 +536,7 @@ final class VirtualPool {
             Request empty = new Request("", "", 0);
             session = worker.endpoint.openSession((message, payload) -> worker.runTask(() -> toGateway.send(() -> {
                 countMessage(message.getBodyCase());
+                lastFreeInNanos = message.hasRefused() ? message.getRefused().getFreeInNanos() : lastFreeInNanos;
                 Runnable delivery = () ->
                         gateway.runTask(() -> opened.onMessage(addStall(message), payload != null ? payload : empty));
                 if (payload != null && resultTransitNanos > 0) {
@@ -577,6 +580,7 @@ final class VirtualPool {
             countMessage(message.getBodyCase());
             dispatchCount++;
             lastAttemptId = message.getDispatch().getAttemptId();
+            lastMaxWaitNanos = message.getDispatch().getMaxWaitNanos();
             toWorker.send(() -> worker.runTask(() -> session.onMessage(message, payload)));
         }
 
