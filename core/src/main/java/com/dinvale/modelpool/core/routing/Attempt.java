@@ -87,13 +87,6 @@ final class Attempt<P> {
 
     /** The deadline has passed. An attempt that was computing normally has shown a lower bound of its service time. */
     void recordTimeout() {
-        if (!cancelled
-                && model.isCritical()
-                && arePeersStalled()
-                && computedNanos > 0
-                && computedNanos < model.serviceTime.getMeanNanos()) {
-            call.queue.admission.recordStarvedTimeout(model.gateway.scheduler.getNanos());
-        }
         if (isPending() && computedNanos > 0) {
 
             route.statistics.recordServiceTime(computedNanos);

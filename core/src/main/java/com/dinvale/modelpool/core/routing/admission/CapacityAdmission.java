@@ -33,7 +33,6 @@ public final class CapacityAdmission {
     private final ArrivalDispersion arrivals = new ArrivalDispersion();
 
     private final TrialBudget trials = new TrialBudget();
-    private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
     private boolean backedUp;
     private long backedUpSinceNanos;
 
@@ -91,9 +90,6 @@ public final class CapacityAdmission {
             return refuse("needs " + formatMillis(executionNanos) + " per request, but the deadline leaves "
                     + formatMillis(remainingNanos));
         }
-        if (!concurrency.admitRequest(model.getInFlightCount(), nowNanos)) {
-            return refuse("has replicas that lack CPU time");
-        }
         if (criteria.isExclusiveOnly()) {
             // Without a token, a request must not build up a queue in front of those that have one.
             return target != null && target.queuePosition() <= 1 ? null : refusals.createQuotaRefusal(executionNanos);
@@ -121,16 +117,11 @@ public final class CapacityAdmission {
         return replicas.hasReplica(digest) || checkLoad(digest, remainingNanos, nowNanos) == null;
     }
 
-    public void recordStarvedTimeout(long nowNanos) {
-        concurrency.recordTimeout(model.getInFlightCount(), nowNanos);
-    }
-
     /** {@code trial}: the attempt had less time than the mean execution. */
     public void recordMeasurement(boolean trial, long nowNanos) {
         if (trial) {
             trials.recordResult();
         }
-        concurrency.recordResult();
         completedCount++;
         measuredNanos = nowNanos;
     }
