@@ -23,6 +23,8 @@ If another replica is fast, their results end the state. A large pool always has
 The first four builds logged every attempt, and single runs do not rank the last three. I chose by the case in which half of the replicas are slow: their repeated
 probes would outvote the timely results in a median. The misses that I traced with the fourth build were bursts beyond the four CPUs.
 
+My first version counted only late executions. With a constant service time the first probe comes earlier, so a sudden batch was still hedged past its deadline.
+
 **Cost:** While all replicas lack CPU time, a request leaves a paused worker half a service time later.
 
 **Test:** `SharedProcessorsTest`. At 72% of five shared processors, 1,975 of 14,654 requests missed without the fix, and none with it. Where replies wait for a

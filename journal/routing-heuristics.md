@@ -99,11 +99,11 @@ In `core/slots`, 7 of 13 rules failed no test. `WorkerSlotsTest` now has five of
 | A queue is limited in length; and in bytes | 99 attempts; 128 MiB | 32; 16 MiB |
 | One sample is at most four times the mean | One pause of 5 s makes a 10 ms model look like 634 ms | Under 15 ms |
 | A queue's second attempt gets the second free slot (`NoisyNetworkTest`) | 99.87% in time | 99.96% |
-| Other models' queues count in a replica's wait (no test; see below) | Month-end with bursts of ten, eight seeds: receipt p99 65.0 ms, small models 88 ms. Bulk p95 beside an overloaded model: 1,081 ms | 64.2 and 93 ms; 1,046 ms |
+| Other models' queues count in a replica's wait (see below) | Month-end with bursts of ten, eight seeds: receipt p99 65.0 ms, small models 88 ms. Bulk p95 beside an overloaded model: 1,081 ms | 64.2 and 93 ms; 1,046 ms |
 
 Four more rules gained nothing in virtual time, and were removed in 6e0b776 and 22c4233: a late start notice revives an overdue attempt; the accepted wait doubles with each
 refusal while no queue is known; a backoff of its own after `NOT_READY`; and the last row above. I restored them. In dense `month-end` at scale 0.1 on a shared machine, the receipt p99 of
-second 18 was 75, 79 and 89 ms without them, and 40 ms in one run of the same build with the earlier routing, quota and slot classes. That does not show which rule matters, or that any does, and none has a test.
+second 18 was 75, 79 and 89 ms without them, and 40 ms in one run of the same build with the earlier routing, quota and slot classes. That does not show which rule matters, or that any does. `DispatchRulesTest` shows what each does.
 With them restored (3aba087), second 18 had 55 ms, but the surge's first second had 86 ms. The four seconds in which the surge starts model processes were slower than before in all five runs, so that probably has another cause.
 
 I noticed, and left, that a model at 90 to 95% load with bursts of 10 to 20 has 4% refused although its deadline has room: such backlogs last
