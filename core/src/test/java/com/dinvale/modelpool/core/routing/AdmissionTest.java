@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
     private final VirtualPool pool = new VirtualPool(4, true, 1);
@@ -481,17 +482,19 @@ class AdmissionTest {
         assertThat(countFallbacksOfColdSurge()).as("fallbacks of the surge").isLessThan(20);
     }
 
-    @Test
-    void stallCausesNoRefusalOfAModelThatNeedsMostOfItsDeadline() {
-        pool.addModel("model", Priority.CRITICAL, 180);
-        VirtualPool.Worker worker = pool.addWorker(128);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7})
+    void stallCausesNoRefusalOfAModelThatNeedsMostOfItsDeadline(long seed) {
+        VirtualPool stalledPool = new VirtualPool(4, true, seed);
+        stalledPool.addModel("model", Priority.CRITICAL, 180);
+        VirtualPool.Worker worker = stalledPool.addWorker(128);
         worker.addReplica("model", 128, 0, () -> 120 * MILLISECOND);
-        VirtualTraffic traffic = new VirtualTraffic(pool, "model", 600, 1, 0);
-        pool.clock.advanceBy(2 * SECOND);
+        VirtualTraffic traffic = new VirtualTraffic(stalledPool, "model", 600, 1, 0);
+        stalledPool.clock.advanceBy(2 * SECOND);
         worker.links.getFirst().reportedStallNanos = 2 * SECOND;
-        pool.clock.advanceBy(120 * MILLISECOND);
+        stalledPool.clock.advanceBy(120 * MILLISECOND);
         worker.links.getFirst().reportedStallNanos = 0;
-        pool.clock.advanceBy(3 * SECOND);
+        stalledPool.clock.advanceBy(3 * SECOND);
 
         assertThat(traffic.getSuccessRatio(2, 4)).isEqualTo(1);
     }

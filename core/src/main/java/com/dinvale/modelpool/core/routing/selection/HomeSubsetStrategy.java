@@ -107,7 +107,10 @@ final class HomeSubsetStrategy implements DispatchStrategy {
         double refusalRate = Math.min(idle.refusalRate, 0.9);
         long searchNanos = (long) ((double) roundTripNanos * refusalRate / (1 - refusalRate));
         long queueNanos = queued.waitNanos();
-        return queueNanos <= searchNanos + idle.replica.getPenaltyNanos() || !searching
+        // In a queue, a slow replica's penalty counts as a wait, for which admission may refuse the request.
+        return (queueNanos <= searchNanos + idle.replica.getPenaltyNanos()
+                                && !queued.replica().health.isSlow())
+                        || !searching
                 ? queued
                 : createTarget(idle, 0, Math.min(queueNanos, roundTripNanos + searchNanos));
     }
