@@ -40,3 +40,22 @@ first. The commits ran alternately; a cell gives seeds 21, 22 and 23.
 
 Most of the added memory is in the model processes. Only seed 23 ran without stolen time on both commits. There the fixes cost
 0.9 ms at p99 and 12% of the gateways' CPU time; one pair does not establish either.
+
+## 400 workers at 674dece
+
+`benchmarks/dense/run.py month-end`, with 100 GiB of memory touched first. The commits ran alternately; a cell gives seeds 31, 32 and 33.
+
+| | fb3a3fd | 674dece |
+|---|---|---|
+| Stolen cores, mean | 0.2, 0.3, 0.7 | 0.6, 1.6, 0 |
+| Violated promises | None | None |
+| Goals met, of 6 | 6, 6, 6 | **3, 4**, 6 |
+| Receipt p99, ms | 36.0, 36.9, 38.3 | **47.0, 55.0**, 35.8 |
+| Its worst second, ms | 50, 67, 60 | 118, 100, 55 |
+| Invoices at 90% after, s | 7, 7, 7 | 11, 10, 8 |
+| Invoices refused within their quota | 19,065, 20,222, 19,542 | 29,219, 28,267, 22,590 |
+| Gateway CPU time per attempt, µs | 199, 203, 209 | 213, 217, 211 |
+| Peak PSS, GiB | 35.0, 34.7, 34.9 | 38.3, 38.1, 38.1 |
+
+Every receipt was in time on both commits. The first two runs of 674dece lost 6 to 9 cores to the host as the surge began, so they do not
+separate the code from the host.
