@@ -15,7 +15,7 @@ a grant to upload it. The store checks the digest.
 
 **No fix is possible** for an artifact whose only copy was on the lost disk. That is one which is not approved, has not been
 prefetched yet, fits in no cache, or has `prefetch: false`. `push` works before any worker or controller exists, so it cannot wait
-for a second copy, and workers accept no unapproved bytes. Those cases need a backup of the store, or S3.
+for a second copy, and workers accept no unapproved bytes. `prefetch: false` is a choice, not a limit: it is documented to put no copy on a worker. Those cases need a backup of the store, or S3.
 
 **Tests:** `PrefetchTest.everyApprovedArtifactKeepsACopyOnAWorker`, `StoreSafetyTest.storeWithAnEmptyDiskGetsApprovedArtifactsFromTheWorkers`.
 `StoreNodeTest.artifactThatNoWorkerHasSurvivesALostDisk` shows the remainder, and is expected to fail.

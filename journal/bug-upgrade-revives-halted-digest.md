@@ -18,9 +18,14 @@ Tried first: a trial of the active digest beside the earlier one. After a comple
 One that cannot be fetched is skipped: at once if a worker has the active digest, and otherwise after about 15 s. Waiting for it stopped a model for good in a model-run black-box test.
 A gateway of 0.3.0 ignores the routing, and sends requests to those replicas.
 
-**No fix is possible** where the evidence is gone. If A was revoked, or its rollout has left the history, "A, B halted, C complete" and "A, B complete, C halted"
+**No automatic decision is possible** where the evidence is gone. If A was revoked, or its rollout has left the history, "A, B halted, C complete" and "A, B complete, C halted"
 have the same data and the same two loadable artifacts. So has a change of signature that 0.3.0 completed on an unloaded model, which now halts. A halt on a part of the requests cannot be told from a completion without serving them, so such a
-digest serves until it halts again.
+digest serves until it halts again. Loading nothing until an operator names a digest would be safe, but would stop every unloaded model with two approved digests after an ordinary upgrade.
+
+The reverse mistake exists too: if the first 20 inputs after the upgrade fail on every version, a completed B gives way to the retired A. Never moving the fallback was tried
+(the commit "Try to keep an inferred fallback whose first requests fail"). A B that had halted on its failures then stayed, and failed every request, so it was reverted.
+Telling the two apart needs the same input on both versions, beside a halted third; that was not built.
 
 **Test:** `RolloutRecordTest`: `haltedDigestThatWasSupersededStaysOutWithoutRecords`, `historyWithoutRecordsIsDecidedAgainByLoading`,
 `verificationOfAHistoryGoesOnAfterAChange` and `undoWithoutRecordsGivesThePreviousDigestATrial`.
+`haltedDigestStaysOutWithoutRecordsAndItsPredecessor` and `failingInputsAfterAnUpgradeReviveNoRetiredDigest` are expected to fail.

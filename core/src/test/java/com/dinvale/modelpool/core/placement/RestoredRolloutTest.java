@@ -8,7 +8,6 @@ import com.dinvale.modelpool.api.proto.Policy;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.api.proto.RolloutRecord;
 import com.dinvale.modelpool.api.proto.StateCommand;
-import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.BackupMerge;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
 import com.dinvale.modelpool.core.rollout.RolloutLedger;
@@ -47,14 +46,6 @@ class RestoredRolloutTest {
         }
     }
 
-    private List<String> collectResultDigests() {
-        return fixture.collectReplies(30).stream()
-                .filter(Reply::isSuccess)
-                .map(Reply::digest)
-                .distinct()
-                .toList();
-    }
-
     @ParameterizedTest
     @CsvSource({"2, false, false", "2, true, false", "2, true, true", "0, false, false", "0, false, true"})
     void secondAttemptThatCompletedAfterTheBackupStaysInService(
@@ -71,7 +62,7 @@ class RestoredRolloutTest {
 
         restoreRecords(saved, workersRestarted);
 
-        assertThat(collectResultDigests()).containsExactly("b");
+        assertThat(fixture.collectResultDigests()).containsExactly("b");
         assertThat(fixture.replies).allMatch(reply -> workersRestarted || reply.isSuccess());
         assertThat(fixture.getRollout().phase()).isEqualTo("complete");
     }
@@ -86,7 +77,7 @@ class RestoredRolloutTest {
 
         restoreRecords(saved, workersRestarted);
 
-        assertThat(collectResultDigests()).containsExactly(FIRST);
+        assertThat(fixture.collectResultDigests()).containsExactly(FIRST);
         assertThat(fixture.getRollout().phase()).isEqualTo("halted");
     }
 
@@ -117,7 +108,7 @@ class RestoredRolloutTest {
         pool.updatePolicy(
                 StateCommand.newBuilder().addAllRollouts(records), "restore", policy -> policy.addAllModels(models));
 
-        assertThat(collectResultDigests()).containsExactly(FIRST);
+        assertThat(fixture.collectResultDigests()).containsExactly(FIRST);
         assertThat(fixture.getRollout().phase()).isEqualTo("halted");
     }
 
@@ -141,7 +132,7 @@ class RestoredRolloutTest {
                         StateCommand.newBuilder().setTerm(pool.term).build());
         pool.replaceLeader(0.1);
 
-        assertThat(collectResultDigests()).containsExactly("b");
+        assertThat(fixture.collectResultDigests()).containsExactly("b");
         assertThat(fixture.getRollout().phase()).isEqualTo("complete");
     }
 
@@ -152,11 +143,9 @@ class RestoredRolloutTest {
         finishRollout(SimulatedWorker.Behavior.FAILING);
         RolloutLedger saved = pool.state.rollouts();
         repeatRollout(SimulatedWorker.Behavior.GOOD);
-        // The gateways miss the leader's request for their routings, as if they had none.
-        pool.gateways.forEach(gateway -> gateway.leaderUnreachable = true);
+        pool.routingsReported = false;
         restoreRecords(saved, true);
-        pool.gateways.forEach(gateway -> gateway.leaderUnreachable = false);
 
-        assertThat(collectResultDigests()).as("digests of the results").containsExactly("b");
+        assertThat(fixture.collectResultDigests()).as("digests of the results").containsExactly("b");
     }
 }

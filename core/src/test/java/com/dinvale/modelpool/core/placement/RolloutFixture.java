@@ -101,6 +101,15 @@ final class RolloutFixture {
         return List.copyOf(replies.subList(startIndex, replies.size()));
     }
 
+    /** Returns the digests that give results in the next 30 s. */
+    List<String> collectResultDigests() {
+        return collectReplies(30).stream()
+                .filter(Reply::isSuccess)
+                .map(Reply::digest)
+                .distinct()
+                .toList();
+    }
+
     /** Commits an edit of the model as the admin API does. */
     void editModel(String summary, UnaryOperator<ModelPolicy.Builder> edit) {
         ModelPolicy.Builder model = edit.apply(getPolicy().toBuilder());

@@ -8,6 +8,7 @@ import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.placement.SimulatedWorker.Behavior;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -337,8 +338,7 @@ class RolloutOutcomeTest {
         assertThat(fixture.getRollout().phase()).as("%s", fixture.getRollout()).isEqualTo("complete");
     }
 
-    @Test
-    void versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded() {
+    private void haltWithoutAProvenReplica() {
         fixture.startModel(6, 3, 2, 40);
         fixture.startRollout("b");
         fixture.waitForPhase("rolling");
@@ -357,6 +357,19 @@ class RolloutOutcomeTest {
                 .setModelFailureCount(25);
         pool.planner.onDemandReport("router-0", report.build());
         fixture.waitForPhase("halted");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-halted-version-keeps-serving.md", message = "digests of the results")
+    void versionThatHaltsWithoutAProvenReplicaGivesNoResult() {
+        haltWithoutAProvenReplica();
+
+        assertThat(fixture.collectResultDigests()).as("digests of the results").containsOnly(FIRST);
+    }
+
+    @Test
+    void versionThatHaltsAfterReplacingEveryReplicaServesOnlyUntilTheProvenOneHasLoaded() {
+        haltWithoutAProvenReplica();
 
         assertThat(fixture.collectReplies(6).stream().map(Reply::status).distinct())
                 .containsOnly("OK");

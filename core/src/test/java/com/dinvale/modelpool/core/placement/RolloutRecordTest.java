@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
 import com.dinvale.modelpool.core.policy.ReplicatedState;
+import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +30,9 @@ class RolloutRecordTest {
         fixture.waitForPhase(phase);
     }
 
-    /** Leaves the state as a release without records stores it. */
+    /** Leaves the state as a release without records stores it. The gateways of that release report no routings. */
     private void dropRecords() {
+        pool.routingsReported = false;
         pool.state = ReplicatedState.parseState(
                 pool.state.message().toBuilder().clearRollouts().build());
     }
@@ -490,5 +492,33 @@ class RolloutRecordTest {
         fixture.restartCluster();
 
         assertOnlyResultsOf("b", seconds);
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "digests of the results")
+    void haltedDigestStaysOutWithoutRecordsAndItsPredecessor() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts("renamed c");
+        fixture.revokeDigest(FIRST);
+        dropRecords();
+        fixture.restartCluster();
+
+        assertThat(fixture.collectResultDigests()).as("digests of the results").containsOnly("c");
+    }
+
+    @Test
+    @ExpectedFailure(journal = "bug-upgrade-revives-halted-digest.md", message = "digests of the results")
+    void failingInputsAfterAnUpgradeReviveNoRetiredDigest() {
+        fixture.startModel(4, 3, 2, 20);
+        finishRollouts("b renamed");
+        fixture.behaviorsByDigest.put("b", SimulatedWorker.Behavior.FAILING);
+        fixture.behaviorsByDigest.put(FIRST, SimulatedWorker.Behavior.FAILING);
+        pool.advanceSeconds(1);
+        dropRecords();
+        fixture.restartCluster();
+        pool.advanceSeconds(20);
+        fixture.behaviorsByDigest.clear();
+
+        assertThat(fixture.collectResultDigests()).as("digests of the results").containsOnly("b");
     }
 }

@@ -106,7 +106,7 @@ final class SimulatedGateway implements RouterHost<String> {
 
     @Override
     public void reportDemand(DemandReport report) {
-        if (!leaderUnreachable) {
+        if (!leaderUnreachable && (pool.routingsReported || report.getRoutingsCount() == 0)) {
             pool.scheduler.schedule(LINK_NANOS, () -> pool.planner.onDemandReport(id, report));
         }
     }

@@ -92,6 +92,8 @@ final class SimulatedPool {
     boolean storeDown;
     /** Whether the reports of {@link #ratesByModel} reach the leader. */
     boolean demandReported = true;
+    /** Whether the gateways have routings of an earlier leader to report. */
+    boolean routingsReported = true;
     /** Of the gateways that are added later. */
     boolean hedging = true;
     /** What a replica of each version does with a request. */
