@@ -48,6 +48,7 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
     /** Returns the record after the first outcomes of the versions that were proven without a request. */
     RolloutRecord applyOutcomes() {
         RolloutRecord record = history.getRecord();
+        ReplicaVersion active = record.getActive().getVersion();
         for (int index = 0; index < record.getProvenCount(); index++) {
             ProvenVersion proven = record.getProven(index);
             if (proven.getUnconfirmed() && history.hasResult(proven.getVersion())) {
@@ -56,7 +57,13 @@ record ProvenVersions(VersionHistory history, ModelPolicy policy) {
                         .build();
             }
             if (proven.getUnconfirmed() && history.hasOnlyFailed(proven.getVersion())) {
-                return record.toBuilder().removeProven(index).build();
+                RolloutRecord next = record.toBuilder().removeProven(index).build();
+                ProvenVersion earlier = RolloutRecords.findLastProven(next, version -> !version.equals(active));
+                return earlier != null
+                                && proven.getInferred()
+                                && record.getFallback().equals(proven.getVersion())
+                        ? next.toBuilder().setFallback(earlier.getVersion()).build()
+                        : next;
             }
         }
         ReplicaVersion serving = RolloutRecords.getSettledVersion(record);
