@@ -12,4 +12,7 @@ Subtracting only those that had ended still halted a saturated model's rollout.
 The rollout then waited for the end of the surge. A replica without a share now borrows what the other replicas of its model leave unused on that worker. It ranks below every reserve,
 so a bad canary takes nothing from one. A canary still waits while reserves use all of the slots.
 
+One timeout still made all earlier attempts count. Counting only errors once any attempt had got no slot was tried; a version whose blocked attempts hold its slots then never halted.
+So the leader now discounts them only while, by its estimate of the demand, other models leave the canary less than one slot.
+
 **Test:** `RolloutCapacityTest.canaryWithoutASlotWaitsForTheEndOfTheSurge`, `rolloutCompletesWhileEverySharedSlotIsBusy`, `oneTimeoutDoesNotHaltACanaryThatGetsNoSlot`.

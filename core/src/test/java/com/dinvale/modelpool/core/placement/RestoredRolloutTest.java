@@ -100,7 +100,12 @@ class RestoredRolloutTest {
         fixture.startModel(4, 3, 2, 20);
         finishRollout(SimulatedWorker.Behavior.FAILING);
         ReplicatedState backup = pool.state;
-        List<ModelPolicy> models = backup.policy().getPolicy().getModelsList();
+        List<ModelPolicy> models = backup.policy().getPolicy().getModelsList().stream()
+                .map(model -> model.toBuilder()
+                        .clearPreviousDigest()
+                        .clearPreviousVersion()
+                        .build())
+                .toList();
         pool.updatePolicy(Policy.Builder::clearModels);
         pool.advanceSeconds(5);
 

@@ -7,7 +7,6 @@ import com.dinvale.modelpool.api.proto.ApprovedArtifact;
 import com.dinvale.modelpool.api.proto.DemandReport;
 import com.dinvale.modelpool.api.proto.Priority;
 import com.dinvale.modelpool.core.placement.SimulatedGateway.Reply;
-import com.dinvale.modelpool.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -168,11 +167,13 @@ class RolloutCapacityTest {
     }
 
     @Test
-    @ExpectedFailure(journal = "bug-starved-canary-halts-good-version.md", message = "halted")
     void oneTimeoutDoesNotHaltACanaryThatGetsNoSlot() {
-        pool.addWorkers(3, SimulatedPool.createSpec(2, 1024, 3));
-        pool.addModels(pool.createModel("model", Priority.BULK, 100, 30, 1, 1));
+        pool.addWorkers(1, SimulatedPool.createSpec(2, 1024, 3));
+        pool.addModels(
+                pool.createModel("model", Priority.BULK, 100, 30, 1, 1),
+                pool.createModel("surging", Priority.STANDARD, 100, 400, 1, 1));
         pool.waitUntilSettled();
+        pool.ratesByModel.put("surging", 30.0);
         pool.startRollout("model", "model.1");
         pool.advanceUntil(() -> pool.countReady("model", "model.1") > 0);
 

@@ -27,6 +27,9 @@ final class Evaluation {
     private String lastFailureMessage = "";
     private long attemptCount;
     private long starvedCount;
+    /** The attempts without an outcome when one last got no slot because of other models. */
+    private long displacedCount;
+
     private long sharedFailureCount;
     private long resultCount;
     private long errorCount;
@@ -80,6 +83,11 @@ final class Evaluation {
         }
     }
 
+    /** Other models hold the slots, so the attempts that have had no outcome so far are not the version's fault. */
+    void recordContention() {
+        displacedCount = countUnanswered() - errorCount;
+    }
+
     long countRequests() {
         return resultCount + errorCount + clientErrorCount;
     }
@@ -101,7 +109,7 @@ final class Evaluation {
         }
         // Attempts that expire behind a blocked one never run, so they are not counted as errors.
         if (isResultRequired(false)
-                && countUnanswered() >= ROLLOUT.sufficientRequestCount()
+                && countUnanswered() - displacedCount >= ROLLOUT.sufficientRequestCount()
                 && nowNanos - firstErrorNanos >= ROLLOUT.maxSoakNanos()) {
             return describeMissingResult();
         }
@@ -129,7 +137,8 @@ final class Evaluation {
             restartVerdict();
             // An input or a timeout that no version could serve is no reason for a halt, which is permanent.
             // Nor is a lack of slots, unless the version's own blocked attempts may hold them.
-            long failedCount = errorCount == 0 && !resultRequired ? 0 : unansweredCount;
+            long failedCount =
+                    errorCount == 0 && !resultRequired ? 0 : Math.max(errorCount, unansweredCount - displacedCount);
             return expired && computeErrorEvidence(failedCount, baseline) >= ROLLOUT.errorEvidence()
                     ? new Verdict(Verdict.Kind.FAILED, describeMissingResult())
                     : new Verdict(

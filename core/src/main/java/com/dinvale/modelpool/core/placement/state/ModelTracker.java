@@ -29,7 +29,17 @@ public final class ModelTracker {
         }
         for (DigestOutcomes outcomes : demand.getDigestsList()) {
             model.recordOutcomes(outcomes, canary, nowNanos);
+            ModelState owner = state.findOwner(demand.getModel(), outcomes.getDigest());
+            if (outcomes.getStarvedCount() > 0 && owner != null && isStarvedByOtherModels(owner)) {
+                owner.getRollout().recordContention();
+            }
         }
+    }
+
+    /** Returns whether other models leave less than a slot to each ready replica of the model's new version. */
+    private boolean isStarvedByOtherModels(ModelState model) {
+        List<Replica> ready = state.selectReplicas(model, replica -> replica.isReady() && !replica.isOutdated());
+        return !ready.isEmpty() && ready.stream().allMatch(replica -> state.estimateSlots(replica) < 1);
     }
 
     /** A held canary gets its percentage of the rate, and keeps one replica without any. */

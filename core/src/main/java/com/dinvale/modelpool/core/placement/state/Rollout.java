@@ -176,6 +176,10 @@ public final class Rollout {
         evaluation.recordOutcomes(outcomes, nowNanos);
     }
 
+    void recordContention() {
+        evaluation.recordContention();
+    }
+
     void recordReady(ReplicaVersion loaded) {
         if (loaded.equals(version)) {
             evaluation.recordReady();
