@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -51,25 +53,55 @@ public record ClusterManifest(
             throw new InvalidInputException(
                     file + " does not exist; start a cluster with: modelpool up --dir " + directory);
         }
+        ClusterManifest manifest = parseFile(file);
+        Path original = Path.of(manifest.adminTokenFile).resolveSibling(FILE_NAME);
+        try {
+            if (!Files.exists(original) || Files.isSameFile(original, file)) {
+                return manifest;
+            }
+        } catch (IOException e) {
+            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+        }
+        if (!Collections.disjoint(
+                manifest.listHttpAddresses(), parseFile(original).listHttpAddresses())) {
+            throw new InvalidInputException(file + " is a copy of " + original
+                    + ", or has the same addresses; to use it, stop that cluster and rename its directory,"
+                    + " or restore a backup into a new cluster");
+        }
+        // The recorded paths now name another cluster's token and processes.
+        return manifest.relocatePaths(
+                original.resolveSibling(""), directory.toAbsolutePath().normalize());
+    }
+
+    private static ClusterManifest parseFile(Path file) {
         try {
             int version = MAPPER.readTree(file).path("format_version").asInt(0);
             if (version != FORMAT_VERSION) {
                 throw new InvalidInputException(
                         file + " has format_version " + version + "; this release reads " + FORMAT_VERSION);
             }
-            ClusterManifest manifest = MAPPER.readValue(file, ClusterManifest.class);
-            Path original = Path.of(manifest.adminTokenFile).resolveSibling(FILE_NAME);
-            if (Files.exists(original) && !Files.isSameFile(original, file)) {
-                throw new InvalidInputException(
-                        file + " is a copy of " + original
-                                + ", and names that cluster's ports and processes; stop and remove the original to use the copy, or restore a backup into a new cluster");
-            }
-            return manifest;
-        } catch (IOException e) {
-            throw new InvalidInputException("cannot read " + file + ": " + e, e);
+            return MAPPER.readValue(file, ClusterManifest.class);
         } catch (JacksonException e) {
             throw new InvalidInputException("cannot read " + file + ": " + e.getOriginalMessage(), e);
         }
+    }
+
+    private List<String> listHttpAddresses() {
+        return nodes.stream().map(ClusterNode::http).toList();
+    }
+
+    private ClusterManifest relocatePaths(Path oldDirectory, Path newDirectory) {
+        UnaryOperator<String> relocatePath = path ->
+                newDirectory.resolve(oldDirectory.relativize(Path.of(path))).toString();
+        return new ClusterManifest(
+                formatVersion,
+                relocatePath.apply(adminTokenFile),
+                caFile == null ? null : relocatePath.apply(caFile),
+                store,
+                bootstrapped,
+                spec,
+                network,
+                nodes.stream().map(node -> node.relocatePaths(relocatePath)).toList());
     }
 
     public void writeTo(Path directory) {

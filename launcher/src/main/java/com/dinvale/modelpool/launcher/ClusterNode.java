@@ -5,6 +5,7 @@ import com.dinvale.modelpool.api.NodeRole;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of {@code cluster.json}. {@code command} runs the node in the foreground, in its namespace. */
@@ -28,6 +29,20 @@ public record ClusterNode(
 
     public Address parseGrpcAddress() {
         return Address.parseAddress(Objects.requireNonNull(grpc, "only gateways and proxies have a gRPC address"));
+    }
+
+    /** Returns the node without its command, which has the old paths and which the next start replaces. */
+    ClusterNode relocatePaths(UnaryOperator<String> relocatePath) {
+        return new ClusterNode(
+                id,
+                role,
+                pid,
+                List.of(),
+                relocatePath.apply(dataDir),
+                namespace,
+                grpc,
+                http,
+                relocatePath.apply(logFile));
     }
 
     ClusterNode withPid(long newPid) {

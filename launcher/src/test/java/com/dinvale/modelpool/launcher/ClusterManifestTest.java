@@ -15,15 +15,7 @@ class ClusterManifestTest {
     void copyIsRefusedWhileItsOriginalExists(@TempDir Path directory) throws IOException {
         Path original = Files.createDirectory(directory.resolve("original"));
         Path copy = Files.createDirectory(directory.resolve("copy"));
-        ClusterManifest manifest = new ClusterManifest(
-                ClusterManifest.FORMAT_VERSION,
-                original.resolve("admin.token").toString(),
-                null,
-                "",
-                true,
-                ClusterSpec.createSmall(1, 1, 1),
-                null,
-                List.of());
+        ClusterManifest manifest = createManifest(original, "127.0.0.1:9000");
         manifest.writeTo(original);
         manifest.writeTo(copy);
 
@@ -34,5 +26,37 @@ class ClusterManifestTest {
         Directories.deleteDirectory(original);
 
         assertThat(ClusterManifest.readFrom(copy)).isEqualTo(manifest);
+    }
+
+    @Test
+    void renamedDirectoryNamesNoFileOfANewClusterAtItsOldPath(@TempDir Path directory) throws IOException {
+        Path original = Files.createDirectory(directory.resolve("original"));
+        createManifest(original, "127.0.0.1:9000").writeTo(original);
+        Path renamed = Files.move(original, directory.resolve("renamed"));
+        createManifest(original, "127.0.0.1:9100").writeTo(Files.createDirectory(original));
+
+        assertThat(ClusterManifest.readFrom(renamed)).isEqualTo(createManifest(renamed, "127.0.0.1:9000"));
+    }
+
+    private static ClusterManifest createManifest(Path directory, String address) {
+        ClusterNode store = new ClusterNode(
+                "store-0",
+                "store",
+                0,
+                List.of(),
+                directory + "/nodes/store-0",
+                null,
+                null,
+                address,
+                directory + "/logs/store-0.log");
+        return new ClusterManifest(
+                ClusterManifest.FORMAT_VERSION,
+                directory + "/admin.token",
+                directory + "/tls/ca.crt",
+                "https://" + address,
+                true,
+                ClusterSpec.createSmall(1, 1, 1),
+                null,
+                List.of(store));
     }
 }
