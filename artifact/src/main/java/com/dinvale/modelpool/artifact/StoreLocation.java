@@ -45,7 +45,10 @@ public record StoreLocation(
                     ? s3Allowed
                             && Objects.requireNonNullElse(url.getAuthority(), "")
                                     .matches("[A-Za-z0-9._-]+")
-                    : scheme.matches("https?") && "".equals(url.getPath()) && url.getHost() != null;
+                    : scheme.matches("https?")
+                            && "".equals(url.getPath())
+                            && url.getHost() != null
+                            && url.getPort() <= 65535;
             if (!valid || url.getUserInfo() != null || url.getQuery() != null || url.getFragment() != null) {
                 throw new InvalidInputException(message);
             }

@@ -7,6 +7,7 @@ import com.dinvale.modelpool.api.OperationFailedException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,13 +31,13 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record ClusterManifest(
         int formatVersion,
-        String adminTokenFile,
+        @JsonProperty(required = true) String adminTokenFile,
         @Nullable String caFile,
-        String store,
+        @JsonProperty(required = true) String store,
         boolean bootstrapped,
-        ClusterSpec spec,
+        @JsonProperty(required = true) ClusterSpec spec,
         @Nullable NamespaceNetwork network,
-        List<ClusterNode> nodes) {
+        @JsonProperty(required = true) List<ClusterNode> nodes) {
     static final int FORMAT_VERSION = 1;
     private static final String FILE_NAME = "cluster.json";
     private static final JsonMapper MAPPER = JsonMapper.builder()

@@ -5,6 +5,8 @@ import com.dinvale.modelpool.api.InvalidInputException;
 import com.dinvale.modelpool.api.SecretFiles;
 import com.dinvale.modelpool.client.admin.AdminClient;
 import com.dinvale.modelpool.launcher.ClusterManifest;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,20 @@ public final class ClusterOptions {
         List<Address> addresses = controllers != null
                 ? controllers
                 : requireManifest("--controllers").getControllerAddresses();
+        addresses.forEach(ClusterOptions::checkUrlHost);
         return new AdminClient(addresses, readToken(), findAuthorityFile());
+    }
+
+    private static void checkUrlHost(Address controller) {
+        String message = "--controllers has '" + controller
+                + "'; expected an IP address, or a host name of letters, digits, '-' and '.'";
+        try {
+            if (new URI("http://" + controller).getPort() != controller.port()) {
+                throw new InvalidInputException(message);
+            }
+        } catch (URISyntaxException e) {
+            throw new InvalidInputException(message, e);
+        }
     }
 
     /** Returns the local cluster, or throws that {@code --dir} or {@code alternativeOption} is required. */
