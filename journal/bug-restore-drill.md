@@ -11,3 +11,5 @@
 **Cost.** After such a restore, a gateway gets the new policy only from the leader. A gateway of 0.3.0 cannot parse the empty address, and reconnects after each policy that has one. In one run with two of them and a dead third, all 9 changes and 18 requests succeeded.
 
 **Test.** `ForcedRestoreTest.copyThatNoGatewayHasDialledGetsNoGatewayAddress`, and the fault `RESTORED_COPY` of `ControllerRandomFaultsTest`.
+
+A later test of the same kind found that the documented drill left a bootstrapped cluster without workers and gateways: they keep its earlier cluster id until they restart. The page now has that step. In one run, 0 of 1 workers were live before the restart, and 1 after it.
